@@ -7,5 +7,5 @@
 - **Fix.** The transform's plan says which paths of `value` it can reach, also through subqueries and unnested arrays. Any use that is not a pick by constant names counts as a use of all below it.
   A bad value at any other path gets a stand-in, which no expression can see. A message that does not fit its schema stays invalid, and by Protobuf's rules that includes a proto3 string that is not UTF-8.
 - **Cost.** With a transform, the printer keeps each field's path. That was not timed.
-- **Still open.** A list such as `{items,0}` is not taken for constant names, so it counts as a use of all of `value`. That case of the test is expected to fail.
 - **Test.** `test_a_bad_avro_value_does_harm_only_if_the_transform_uses_it`, and the same for Protobuf.
+- **Subscripts.** A path such as `{items,0}` counted as a use of all of `value` until 0.6. A constant subscript now adds nothing to the path, so it uses that field of every element. A number in a list may also name a member, so both paths count.

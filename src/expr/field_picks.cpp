@@ -11,13 +11,10 @@ namespace {
 
 // The path that a constant such as {a,b} stands for, unless a step might be an array's subscript or NULL.
 std::optional<std::string> plain_path(const std::string& list) {
-  static const RE2 kPlain(R"(\{\s*[A-Za-z_]\w*\s*(,\s*[A-Za-z_]\w*\s*)*\})");
-  static const RE2 kStep(R"((\w+))");
-  static const RE2 kNull(R"((?i)\bnull\b)");
-  if (!RE2::FullMatch(list, kPlain) || RE2::PartialMatch(list, kNull)) return std::nullopt;
+  const std::optional<std::vector<std::string>> steps = plain_steps(list);
+  if (!steps || std::ranges::any_of(*steps, may_be_subscript)) return std::nullopt;
   std::string path;
-  re2::StringPiece rest(list);
-  for (std::string step; RE2::FindAndConsume(&rest, kStep, &step);) path += format::to_json_string(step);
+  for (const std::string& step : *steps) path += format::to_json_string(step);
   return path;
 }
 
@@ -42,6 +39,19 @@ std::optional<Expr> number_apart(const Expr& value, const FieldPlacer& place) {
 }
 
 }  // namespace
+
+std::optional<std::vector<std::string>> plain_steps(const std::string& list) {
+  static const RE2 kPlain(R"(\{\s*([A-Za-z_]\w*|-?\d+)\s*(,\s*([A-Za-z_]\w*|-?\d+)\s*)*\})");
+  static const RE2 kStep(R"((-?\w+))");
+  static const RE2 kNull(R"((?i)\bnull\b)");
+  if (!RE2::FullMatch(list, kPlain) || RE2::PartialMatch(list, kNull)) return std::nullopt;
+  std::vector<std::string> steps;
+  re2::StringPiece rest(list);
+  for (std::string step; RE2::FindAndConsume(&rest, kStep, &step);) steps.push_back(step);
+  return steps;
+}
+
+bool may_be_subscript(const std::string& step) { return step.find_first_of("-0123456789") == 0; }
 
 std::optional<PickedField> picked_field(const Expr& value) {
   const bool by_list = value.is_call("#>") || value.is_call("#>>");

@@ -16,6 +16,11 @@ struct PickedField {
   auto operator<=>(const PickedField&) const = default;
 };
 
+// The steps of a path such as {a,0,b}. Nothing unless each is a plain name or a whole number.
+std::optional<std::vector<std::string>> plain_steps(const std::string& list);
+// For one of those. A number names an object's member too.
+bool may_be_subscript(const std::string& step);
+
 // Nothing unless `value` just picks a field of a column by constant names.
 std::optional<PickedField> picked_field(const Expr& value);
 

@@ -21,27 +21,28 @@ struct Formats {
 };
 
 // Adds the ids of those that it takes to read these.
-void add_schemas_used(const MessageList& messages, Formats formats, std::set<uint32_t>& ids);
+void add_schemas_used(const MessageList& messages, const std::string& topic, Formats formats, SchemaIds& ids);
 
 // What it gives is valid until its next call. It throws if a message cannot be read.
 class Contents {
  public:
-  explicit Contents(Formats formats = {}, Schemas schemas = {})
-      : formats_(formats), schemas_(std::move(schemas)) {}
+  explicit Contents(Formats formats = {}, const Schemas& schemas = {}, const std::string& topic = {});
 
   // JSON as it was sent is not checked.
   std::string_view json_of(std::string_view value, const Wanted& wanted = {}) {
-    return json_of(value, formats_.value, wanted);
+    return json_of(value, formats_.value, value_schemas_, wanted);
   }
   std::string_view text_of(std::string_view key);
   // For a value that could not be read: the form in which it is set aside.
   std::string raw_form_of(std::string_view value) const;
 
  private:
-  std::string_view json_of(std::string_view bytes, Format format, const Wanted& wanted);
+  std::string_view json_of(std::string_view bytes, Format format, const SchemasOfSubject& schemas,
+                           const Wanted& wanted);
 
   Formats formats_;
-  Schemas schemas_;
+  SchemasOfSubject value_schemas_;
+  SchemasOfSubject key_schemas_;
   Buffer json_;
   std::string key_;
 };

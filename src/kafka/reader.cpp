@@ -402,9 +402,9 @@ Task<Schemas> Reader::find_schemas(std::shared_ptr<const Polled> polled, Formats
   while (formats.needs_registry()) {
     try {
       co_return co_await blocking(runtime_, [registry = registry_, polled, formats] {
-        std::set<uint32_t> ids;
+        SchemaIds ids;
         for (const auto& [partition, messages] : *polled)
-          add_schemas_used(messages.with_values, formats, ids);
+          add_schemas_used(messages.with_values, partition.topic, formats, ids);
         return registry->find(ids);
       });
     } catch (const Error& error) {

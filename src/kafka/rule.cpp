@@ -44,7 +44,7 @@ Decoded BoundRule::read(const MessageList& messages, const TopicPartition& parti
     options.make_spool_file = means.make_spool_file;
     run = std::make_shared<Run>(std::move(options), messages[0].offset);
   }
-  Contents contents(formats_, means.schemas);
+  Contents contents(formats_, means.schemas, partition.topic);
   Decoded decoded =
       messages.size() > 0 ? read_each(run->add(messages, contents), partition, means) : Decoded();
   run->take(decoded, means.bytes_max / 4);
@@ -76,7 +76,7 @@ std::set<int64_t> BoundRule::refused(const MessageList& messages, const TopicPar
 
 Decoded BoundRule::read_each(const MessageList& messages, const TopicPartition& partition,
                              const Means& means) const {
-  Contents contents(formats_, means.schemas);
+  Contents contents(formats_, means.schemas, partition.topic);
   return transform_ ? transform(messages, partition, contents, *transform_, means.pool, means.bytes_max)
                     : decode(messages, contents, options_, means.bytes_max);
 }

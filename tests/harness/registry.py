@@ -10,7 +10,7 @@ from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import parse_qs, quote, urlsplit
 
 import avro.io
 import avro.schema
@@ -28,6 +28,8 @@ class Registry(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Connection)
         self.address = f"127.0.0.1:{self.server_port}"
         self.answers: dict[str, dict[str, Any]] = {}  # By path.
+        # Those of another context, by the subject and the id.
+        self.in_context: dict[tuple[str, int], dict[str, Any]] = {}
         self.login: str | None = None  # As "user:password".
         self.failure: tuple[int, str] | None = None  # The answer to everything.
         threading.Thread(target=self.serve_forever, args=[0.05]).start()
@@ -47,6 +49,13 @@ class Registry(ThreadingHTTPServer):
         self.answers[f"/schemas/ids/{number}"] = answer
         self.answers[f"/subjects/{quote(subject, safe='')}/versions/1"] = answer
         return number
+
+    def register_in_context(self, schema: str, subject: str, number: int, references: tuple[str, ...] = (),
+                            **more: str) -> None:
+        """As register(), but in the context .north, which numbers its schemas by itself."""
+        listed = [{"name": name, "subject": name, "version": 1} for name in references]
+        answer = self.in_context[subject, number] = {"schema": schema, "references": listed, **more}
+        self.answers[f"/subjects/{quote(f':.north:{subject}', safe='')}/versions/1"] = answer
 
     def avro(self, schema: object, number: int | None = None) -> Callable[[object], bytes]:
         """Registers the schema, unless it has a number already, and gives its encoder."""
@@ -83,6 +92,15 @@ class Connection(BaseHTTPRequestHandler):
         login, path = self.server.login, self.path.split("?")[0]
         if login and self.headers["Authorization"] != f"Basic {base64.b64encode(login.encode()).decode()}":
             return 401, '{"error_code": 401, "message": "Unauthorized"}'
+        if path == "/contexts":
+            return 200, json.dumps([".", ".north"] if self.server.in_context else ["."])
+        if path.startswith("/schemas/ids/"):
+            subject, number = parse_qs(urlsplit(self.path).query).get("subject", [""])[0], path.split("/")[3]
+            found = self.server.in_context.get((subject, int(number)))
+            if path.endswith("/versions"):
+                return 200, json.dumps([{"subject": f":.north:{subject}" if found else "values"}])
+            if found:
+                return 200, json.dumps(found)
         if path in self.server.answers:
             return 200, json.dumps(self.server.answers[path])
         if path.startswith("/schemas/ids/") and int(path.split("/")[-1]) >= 2**31:  # No route takes that.

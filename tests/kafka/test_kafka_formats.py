@@ -12,8 +12,8 @@ import psycopg
 import pytest
 
 from harness.broker import Broker
+from harness.changing_broker import varint
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.meters import START, at, reading
 from harness.registry import Registry, framed
 from harness.topics import Topic, readers_started
@@ -326,8 +326,8 @@ def test_the_highest_version_wins(shared_cluster: Cluster, topic: Topic, transfo
     ("value#>>'{site,town}'", [0, 1, 2, 3, 4]), ("value->'site'->>'street'", [0, 2, 3, 4]),
     ("i->>'checked'", [0, 1, 3, 4]), ("i::text", [0, 1, 3, 4]), ("value->'tags'->>'b'", [0, 1, 2, 3]),
     ("value->'site'->>(i->>'part')", [0, 2, 3, 4]), ("value::text", [0]),
-    pytest.param("value#>>'{items,0,part}'", [0, 1, 2, 3, 4],
-                 marks=known_issue("avro-1: a path with a subscript counts as a use of the whole value"))])
+    ("value#>>'{items,0,part}'", [0, 1, 2, 3, 4]), ("value->'items'->-1->>'part'", [0, 1, 2, 3, 4]),
+    ("value#>>'{items,0,checked}'", [0, 1, 3, 4]), ("value->'items'->>0", [0, 1, 3, 4])])
 def test_a_bad_avro_value_does_harm_only_if_the_transform_uses_it(topic: Topic, registry: Registry, note: str,
                                                                   saved: list[int]) -> None:
     items = {"type": "array", "items": record("Item", ts=MILLIS, part="string", checked=MILLIS)}
@@ -344,9 +344,7 @@ def test_a_bad_avro_value_does_harm_only_if_the_transform_uses_it(topic: Topic, 
          message(3, a="\0"), message(4, name="").replace(b"name", b"\xff" * 4))
     subscribe(topic, registry, transform=f"""SELECT (value->>'meter')::bigint AS meter, {note} AS note,
         (i->>'ts')::timestamptz AS ts FROM message, jsonb_array_elements(value->'items') items(i)""")
-    stored = rows(topic, 5, "meter")
-    with where_it_shows():
-        assert stored == [(meter,) for meter in saved]
+    assert rows(topic, 5, "meter") == [(meter,) for meter in saved]
     assert len(causes(topic)) == 5 - len(saved)
 
 
@@ -357,11 +355,32 @@ def test_a_bad_protobuf_value_does_harm_only_if_the_transform_uses_it(topic: Top
         message Reading { int64 meter = 1; google.protobuf.Timestamp checked = 2; string street = 3;
                           map<string, string> tags = 4; }"""}, "Reading")
     send(topic, encode(f"meter: 1 checked {{ seconds: {2**50} }}"), encode(r'meter: 2 street: "\0"'),
-         encode(r'meter: 3 tags { key: "a" value: "\0" }'))
+         encode(r'meter: 3 tags { key: "a" value: "\0" }'), encode("meter: 4 checked { nanos: -1 }"),
+         encode('meter: 5 street: "Ring"').replace(b"Ring", "Süd ".encode("latin-1")),
+         encode('meter: 6 tags { key: "a" value: "Ring" }').replace(b"Ring", "Süd ".encode("latin-1")))
     subscribe(topic, registry, format="protobuf", transform=f"""SELECT (value->>'meter')::bigint AS meter,
         '{at(0)}'::timestamptz AS ts, value->'tags' AS extra FROM message""")
-    assert rows(topic, 3, "meter") == [(1,), (2,)]
-    assert len(causes(topic)) == 1
+    assert rows(topic, 6, "meter") == [(1,), (2,), (4,), (5,)]
+    assert len(causes(topic)) == 2
+
+
+def test_values_keys_and_references_are_read_by_the_schemas_of_their_context(topic: Topic,
+                                                                             registry: Registry) -> None:
+    def pair(name: str, first: str, second: str) -> str:
+        return json.dumps(record(name, **{first: "long", second: "long"}))
+
+    outer = json.dumps(record("Reading", amounts="Amounts"))
+    registry.register(pair("Amounts", "exported", "imported"), "Amounts")
+    number = registry.register(outer, references=("Amounts",))
+    registry.register_in_context(pair("Amounts", "imported", "exported"), "Amounts", 9)
+    registry.register_in_context(outer, f"{topic.table}-value", number, ("Amounts",))
+    # The default context has the amounts under this id.
+    registry.register_in_context(pair("Key", "meter", "site"), f"{topic.table}-key", 1)
+    send(topic, framed(number, varint(90) + varint(2)), key=framed(1, varint(7) + varint(8)))
+    subscribe(topic, registry, key_format="avro", transform=f"""
+        SELECT (key::jsonb->>'meter')::bigint AS meter,
+        '{at(0)}'::timestamptz AS ts, (value#>>'{{amounts,imported}}')::numeric AS kw FROM message""")
+    assert rows(topic, 1) == [(7, 90)]
 
 
 def test_a_bad_avro_value_within_a_filtered_object_is_not_dropped(topic: Topic, registry: Registry) -> None:

@@ -12,6 +12,7 @@
 #include "format/print.h"
 #include "format/printable.h"
 #include "kafka/schemas/known_files.h"
+#include "kafka/schemas/protobuf_names.h"
 #include "kafka/schemas/values.h"
 
 namespace millrace::kafka {
@@ -66,47 +67,14 @@ class Files final : public proto::compiler::SourceTree, public proto::compiler::
   std::string first_error_;
 };
 
-// A registry takes options that are newer than this library, or whose file is not imported. So only those are
-// kept that say how a message is read.
 class ParsedFiles final : public proto::compiler::SourceTreeDescriptorDatabase {
  public:
   using SourceTreeDescriptorDatabase::SourceTreeDescriptorDatabase;
 
   bool FindFileByName(const std::string& name, proto::FileDescriptorProto* file) override {
     if (!SourceTreeDescriptorDatabase::FindFileByName(name, file)) return false;
-    drop_options(*file);
+    make_acceptable(*file);
     return true;
-  }
-
- private:
-  static bool is_needless_option(const proto::Message& part) {
-    const auto* option = proto::DynamicCastToGenerated<proto::UninterpretedOption>(&part);
-    if (option == nullptr) return false;
-    if (option->name_size() != 1 || option->name(0).is_extension()) return true;
-    const std::string& name = option->name(0).name_part();
-    return name != "map_entry" && name != "allow_alias" && name != "message_set_wire_format";
-  }
-
-  static void drop_options(proto::Message& part) {
-    const proto::Reflection& values = *part.GetReflection();
-    std::vector<const ProtoField*> fields;
-    values.ListFields(part, &fields);
-    for (const ProtoField* field : fields) {
-      if (field->cpp_type() != ProtoField::CPPTYPE_MESSAGE) continue;
-      if (!field->is_repeated()) {
-        drop_options(*values.MutableMessage(&part, field));
-        continue;
-      }
-      for (int i = values.FieldSize(part, field); i-- > 0;) {
-        proto::Message& item = *values.MutableRepeatedMessage(&part, field, i);
-        if (is_needless_option(item)) {
-          values.SwapElements(&part, field, i, values.FieldSize(part, field) - 1);
-          values.RemoveLast(&part, field);
-        } else {
-          drop_options(item);
-        }
-      }
-    }
   }
 };
 
@@ -122,10 +90,10 @@ class Printer {
     std::vector<const ProtoField*> set;
     if (type.extension_range_count() > 0) values.ListFields(message, &set);
     bool is_first = true;
-    const auto add = [&](const ProtoField& field, const std::string& name) {
+    const auto add = [&](const ProtoField& field) {
       out_.append(std::exchange(is_first, false) ? "\"" : ",\"");
       const size_t name_at = out_.size() - 1;
-      out_.append(name);
+      out_.append(written_name(field));
       out_.append("\":");
       path_.in_member(name_at, [&] {
         field.is_repeated() ? print_items(message, field, depth + 1)
@@ -136,12 +104,12 @@ class Printer {
     for (int i = 0; i < type.field_count(); ++i) {
       const ProtoField& field = *type.field(i);
       // One that cannot be absent is not sent when it is zero.
-      if (!field.has_presence() || values.HasField(message, &field) ||
+      if (!can_be_absent(field) || values.HasField(message, &field) ||
           (field.has_default_value() && field.containing_oneof() == nullptr))
-        add(field, field.name());
+        add(field);
     }
     for (const ProtoField* field : set) {
-      if (field->is_extension()) add(*field, field->full_name());
+      if (field->is_extension()) add(*field);
     }
     out_.put('}');
   }
@@ -163,7 +131,8 @@ class Printer {
       constexpr int64_t kSecondsMax = int64_t{1} << 40;  // Out of range, but safe to multiply.
       const int64_t seconds = std::clamp(values.GetInt64(message, type.field(0)), -kSecondsMax, kSecondsMax);
       const int32_t nanos = values.GetInt32(message, type.field(1));
-      if (nanos < 0 || nanos >= 1'000'000'000) throw_malformed("a timestamp's nanos are out of range");
+      if (nanos < 0 || nanos >= 1'000'000'000)
+        throw Error(sqlstate::kOutOfRange, "a timestamp's nanos are out of range");
       print_time(out_, TimeKind::kInstant, seconds * 1'000'000 + nanos / 1000, 1'000'000);
     } else if (is("google.protobuf.Duration", {ProtoField::CPPTYPE_INT64, ProtoField::CPPTYPE_INT32})) {
       out_.put('"');
@@ -193,18 +162,19 @@ class Printer {
   void print_wrapped(const proto::Message& message, size_t depth) {
     const proto::Descriptor& type = *message.GetDescriptor();
     const ProtoField* field = type.field_count() == 1 ? type.field(0) : nullptr;
-    if (type.oneof_decl_count() == 1)
+    if (type.real_oneof_decl_count() == 1)
       field = message.GetReflection()->GetOneofFieldDescriptor(message, type.oneof_decl(0));
-    if (field == nullptr || field->name() == "null_value") return out_.append("null");
+    if (field == nullptr || written_name(*field) == "null_value") return out_.append("null");
     field->is_repeated() ? print_items(message, *field, depth) : print_value(message, *field, {}, depth);
   }
 
   void print_items(const proto::Message& message, const ProtoField& field, size_t depth) {
     const proto::Reflection& values = *message.GetReflection();
+    const bool is_map = field.message_type() != nullptr && is_map_entry(*field.message_type());
     std::vector<std::string> members;
-    out_.put(field.is_map() ? '{' : '[');
+    out_.put(is_map ? '{' : '[');
     for (int i = 0; i < values.FieldSize(message, &field); ++i) {
-      if (field.is_map()) {
+      if (is_map) {
         members.push_back(member_of(values.GetRepeatedMessage(message, &field, i), depth + 1));
         continue;
       }
@@ -218,19 +188,19 @@ class Printer {
       if (&member != members.data()) out_.put(',');
       out_.append(member);
     }
-    out_.put(field.is_map() ? '}' : ']');
+    out_.put(is_map ? '}' : ']');
   }
 
   // Prints it too, so that it counts towards the limit.
   std::string member_of(const proto::Message& entry, size_t depth) {
     const size_t begin = out_.size();
-    const ProtoField& key = *entry.GetDescriptor()->map_key();
+    const ProtoField& key = *entry.GetDescriptor()->field(0);
     const std::string_view quote = key.cpp_type() == ProtoField::CPPTYPE_STRING ? "" : "\"";
     out_.append(quote);
     print_value(entry, key, {}, depth);
     out_.append(quote);
     out_.put(':');
-    path_.in_member(begin, [&] { print_value(entry, *entry.GetDescriptor()->map_value(), {}, depth); });
+    path_.in_member(begin, [&] { print_value(entry, *entry.GetDescriptor()->field(1), {}, depth); });
     return std::string(out_.view().substr(begin));
   }
 
@@ -265,13 +235,15 @@ class Printer {
         break;
       case ProtoField::CPPTYPE_ENUM: {
         const int number = get(&Reflection::GetEnumValue, &Reflection::GetRepeatedEnumValue);
-        const proto::EnumValueDescriptor* known = field.enum_type()->FindValueByNumber(number);
-        known != nullptr ? print_text(out_, known->name()) : format::print_integer(out_, number);
+        const proto::EnumValueDescriptor* known = item || values.HasField(message, &field)
+                                                      ? find_value(*field.enum_type(), number)
+                                                      : &default_of(field);
+        known != nullptr ? print_text(out_, written_name(*known)) : format::print_integer(out_, number);
         break;
       }
       case ProtoField::CPPTYPE_STRING:
         path_.print_or(R"("")", [&] {
-          (field.type() == ProtoField::TYPE_BYTES ? print_bytes : print_text)(
+          (is_text(field) ? print_text : print_bytes)(
               out_, get(&Reflection::GetString, &Reflection::GetRepeatedString));
         });
         break;
@@ -336,8 +308,7 @@ class ProtobufSchema final : public MessageSchema {
       return file_->message_type(static_cast<int>(position));
     for (int i = 0; outer != nullptr && i < outer->nested_type_count() && position >= 0; ++i) {
       const proto::Descriptor* nested = outer->nested_type(i);
-      if (proto::SourceLocation place; nested->options().map_entry() && !nested->GetSourceLocation(&place))
-        continue;
+      if (proto::SourceLocation place; is_map_entry(*nested) && !nested->GetSourceLocation(&place)) continue;
       if (position-- == 0) return nested;
     }
     throw_malformed("it names a type that the schema lacks");

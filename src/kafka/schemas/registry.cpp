@@ -21,38 +21,28 @@ class JsonSchema final : public MessageSchema {
   }
 };
 
+// The prefix of a subject such as ":.north:readings-value". It is empty for the default context.
+std::string context_of(std::string_view subject) {
+  return std::string(subject.starts_with(":.") ? subject.substr(0, subject.find(':', 1) + 1) : "");
+}
+
 // Gathers a schema's texts.
 class Download {
  public:
   explicit Download(const RegistryAccess& access) : access_(access) {}
 
-  // Adds one after those that it refers to, and gives its type. Nothing if the registry has no such schema.
-  std::optional<std::string> add(const std::string& name, const std::string& path) {
-    const HttpResponse response =
-        or_throw(send_http({.url = access_.url + path,
-                            .headers = {"Accept: application/vnd.schemaregistry.v1+json, application/json"},
-                            .user = access_.user,
-                            .password = access_.password,
-                            .authorities = access_.authorities,
-                            .timeout = 10s}));
+  // Gives the schema's type. Nothing if the registry has no such schema.
+  std::optional<std::string> add(const std::string& subject, uint32_t id) {
+    const std::string path = fmt::format("/schemas/ids/{}", id);
+    const std::string name = fmt::format("schema {}", id);
+    const std::string by_subject = "?subject=" + percent_encoded(subject);
     simdjson::dom::parser parser;
-    const std::string body(response.body.view());
-    const auto answer = parser.parse(body);
-    int64_t code = 0;
-    if (response.status == 404 && answer["error_code"].get(code) == simdjson::SUCCESS &&
-        code >= kSubjectNotFound && code <= kSchemaNotFound)
-      return std::nullopt;
-    if (response.status != 200)
-      throw Error(sqlstate::kUnavailable, "it answers {} to {}", response.status, path);
-
-    const std::string_view text = answer["schema"];
-    bytes_ += text.size();
-    if (simdjson::dom::array references; answer["references"].get(references) == simdjson::SUCCESS) {
-      for (const simdjson::dom::element reference : references) add_reference(reference);
+    if (const auto answer = get(path + by_subject, parser)) {
+      const bool needs_context = (*answer)["references"].at(0).is_object();
+      return add(name, *answer, needs_context ? find_context(path + "/versions" + by_subject) : "");
     }
-    texts_.push_back({name, std::string(text)});
-    std::string_view type;
-    return std::string(answer["schemaType"].get(type) == simdjson::SUCCESS ? type : "AVRO");
+    // The subject is not named after the topic. The id is then one of the context that the URL names.
+    return get(path, parser).transform([&](simdjson::dom::element answer) { return add(name, answer, ""); });
   }
 
   const std::vector<SchemaText>& texts() const { return texts_; }
@@ -61,13 +51,68 @@ class Download {
   bool is_too_large() const { return bytes_ > kSchemaBytesMax || names_.size() > kReferencesMax; }
 
  private:
-  void add_reference(simdjson::dom::element reference) {
+  HttpResponse request(const std::string& path) const {
+    return or_throw(
+        send_http({.url = access_.url + path,
+                   .headers = {"Accept: application/vnd.schemaregistry.v1+json, application/json"},
+                   .user = access_.user,
+                   .password = access_.password,
+                   .authorities = access_.authorities,
+                   .timeout = 10s}));
+  }
+
+  // Nothing if the registry says that it has no such subject or schema.
+  std::optional<simdjson::dom::element> get(const std::string& path, simdjson::dom::parser& parser) const {
+    const HttpResponse response = request(path);
+    auto answer = parser.parse(std::string(response.body.view()));
+    int64_t code = 0;
+    if (response.status == 404 && answer["error_code"].get(code) == simdjson::SUCCESS &&
+        code >= kSubjectNotFound && code <= kSchemaNotFound)
+      return std::nullopt;
+    if (response.status != 200)
+      throw Error(sqlstate::kUnavailable, "it answers {} to {}", response.status, path);
+    return answer.value();
+  }
+
+  // Only the list of a schema's subjects, which is at `path`, says in which context the registry found it.
+  std::string find_context(const std::string& path) const {
+    simdjson::dom::parser parser;
+    const HttpResponse contexts = request("/contexts");
+    if (contexts.status == 404 ||
+        (contexts.status == 200 &&
+         parser.parse(std::string(contexts.body.view())).get_array().value().size() <= 1))
+      return "";
+    const auto subjects = get(path + "&deleted=true", parser);
+    if (!subjects) throw Error(sqlstate::kUnavailable, "it answers 404 to {}", path);
+    return context_of(subjects->at(0)["subject"].get_string().value());
+  }
+
+  // Adds one after those that it refers to, and gives its type.
+  std::string add(const std::string& name, simdjson::dom::element answer, const std::string& context) {
+    const std::string_view text = answer["schema"];
+    bytes_ += text.size();
+    if (simdjson::dom::array references; answer["references"].get(references) == simdjson::SUCCESS) {
+      for (const simdjson::dom::element reference : references) add_reference(reference, context);
+    }
+    texts_.push_back({name, std::string(text)});
+    std::string_view type;
+    return std::string(answer["schemaType"].get(type) == simdjson::SUCCESS ? type : "AVRO");
+  }
+
+  // A subject that names no context is in that of the schema which refers to it.
+  void add_reference(simdjson::dom::element reference, const std::string& context) {
     const std::string name(reference["name"].get_string().value());
     if (!names_.insert(name).second || is_too_large()) return;
-    const std::string path = fmt::format("/subjects/{}/versions/{}?deleted=true",
-                                         percent_encoded(reference["subject"].get_string().value()),
+    std::string subject(reference["subject"].get_string().value());
+    if (context_of(subject).empty()) subject.insert(0, context);
+    const std::string path = fmt::format("/subjects/{}/versions/{}?deleted=true", percent_encoded(subject),
                                          reference["version"].get_int64().value());
-    if (!add(name, path)) missing_reference_ = path;
+    simdjson::dom::parser parser;
+    if (const auto answer = get(path, parser)) {
+      add(name, *answer, context_of(subject));
+    } else {
+      missing_reference_ = path;
+    }
   }
 
   const RegistryAccess& access_;
@@ -89,23 +134,30 @@ SchemaPtr parse(std::string_view type, const Download& download) {
 
 }  // namespace
 
-Schemas Registry::find(const std::set<uint32_t>& ids) {
+Schemas Registry::find(const SchemaIds& ids) {
   if (known_bytes_ > kKnownBytesMax) {
-    std::erase_if(known_, [&](const auto& entry) { return !ids.contains(entry.first); });
+    for (auto& [subject, schemas] : known_) {
+      std::erase_if(schemas, [&](const auto& entry) {
+        return !ids.contains(subject) || !ids.at(subject).contains(entry.first);
+      });
+    }
     known_bytes_ = 0;
   }
   Schemas found;
-  for (const uint32_t id : ids) found.emplace(id, known_.contains(id) ? known_.at(id) : fetch(id));
+  for (const auto& [subject, of_subject] : ids) {
+    const SchemasOfSubject& known = known_[subject];
+    for (const uint32_t id : of_subject)
+      found[subject].emplace(id, known.contains(id) ? known.at(id) : fetch(subject, id));
+  }
   return found;
 }
 
-Result<SchemaPtr> Registry::fetch(uint32_t id) {
+Result<SchemaPtr> Registry::fetch(const std::string& subject, uint32_t id) {
   Download download(access_);
   std::optional<std::string> type;
   try {
     // Ids are signed there, and it would answer a larger one as it does a wrong URL.
-    if (std::in_range<int32_t>(id))
-      type = download.add(fmt::format("schema {}", id), fmt::format("/schemas/ids/{}", id));
+    if (std::in_range<int32_t>(id)) type = download.add(subject, id);
   } catch (const simdjson::simdjson_error&) {
     throw Error(sqlstate::kUnavailable, "its answer for schema {} is not a registry's", id);
   }
@@ -116,9 +168,9 @@ Result<SchemaPtr> Registry::fetch(uint32_t id) {
                 download.missing_reference());
   known_bytes_ += download.bytes();
   try {
-    return known_[id] = parse(*type, download);
+    return known_[subject][id] = parse(*type, download);
   } catch (const Error& error) {
-    return known_[id] = fail(error.code(), "schema {} cannot be used: {}", id, error.message());
+    return known_[subject][id] = fail(error.code(), "schema {} cannot be used: {}", id, error.message());
   }
 }
 

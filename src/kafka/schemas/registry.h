@@ -15,8 +15,12 @@ struct RegistryAccess {
   std::string authorities;  // In PEM. Empty for the system's.
 };
 
+// Each context of a registry numbers its schemas by itself, and the registry finds the context by a subject,
+// such as "readings-value". So an id means something only together with its subject.
+using SchemaIds = std::map<std::string, std::set<uint32_t>>;
 // By id. An error says why no message with that id can be read.
-using Schemas = std::map<uint32_t, Result<SchemaPtr>>;
+using SchemasOfSubject = std::map<uint32_t, Result<SchemaPtr>>;
+using Schemas = std::map<std::string, SchemasOfSubject>;
 
 // Use it on one thread at a time.
 class Registry {
@@ -25,10 +29,10 @@ class Registry {
 
   // Waits for those that it has not met lately. Throws unless the registry gives each, or says that it has
   // none such.
-  Schemas find(const std::set<uint32_t>& ids);
+  Schemas find(const SchemaIds& ids);
 
  private:
-  Result<SchemaPtr> fetch(uint32_t id);
+  Result<SchemaPtr> fetch(const std::string& subject, uint32_t id);
 
   RegistryAccess access_;
   Schemas known_;

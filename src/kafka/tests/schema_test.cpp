@@ -142,6 +142,26 @@ TEST(Protobuf, IgnoresOptionsThatItDoesNotKnow) {
             R"({"n":3})");
 }
 
+TEST(Protobuf, TakesNamesThatOnlyACompilerConfuses) {
+  EXPECT_EQ(read(R"(syntax = "proto3"; message R {
+                      enum Phase { NONE = 0; PHASE_A = 1; A = 2; } enum Tariff { NONE = 0; Phase = 1; }
+                      int32 id = 1; int32 _id = 2; int32 Id = 3; Phase p = 4; Tariff t = 5;
+                      map<string, Phase> line_1 = 6; int32 line1 = 7; })",
+                 "\0\x08\1\x10\2\x18\3\x20\2\x32\5\x0a\1k\x10\1"s),
+            R"({"id":1,"_id":2,"Id":3,"p":"A","t":"NONE","line_1":{"k":"PHASE_A"},"line1":0})");
+}
+
+TEST(Protobuf, AnEnumThatIsNotSentHasItsFirstValue) {
+  EXPECT_EQ(read(R"(syntax = "proto3"; enum E { A = 1; B = 0; } enum F { C = 1; }
+                    message R { E unsent = 1; E zero = 2; F unknown = 3; optional E absent = 4; })",
+                 "\0\x10\0\x18\0"s),
+            R"({"unsent":"A","zero":"B","unknown":0})");
+  EXPECT_EQ(read(R"(syntax = "proto2"; message R { enum E { A = 1; B = 2; }
+                      optional R.E e = 1 [default = B]; optional string s = 2 [default = "a\\\"é"]; })",
+                 "\0"s),
+            R"({"e":"B","s":"a\\\"é"})");
+}
+
 TEST(Protobuf, CutsADurationToMicroseconds) {
   EXPECT_EQ(read(R"(syntax = "proto3"; import "google/protobuf/duration.proto";
                     message R { google.protobuf.Duration d = 1; })",

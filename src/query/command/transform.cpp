@@ -2,6 +2,7 @@
 
 #include "column/builder.h"
 #include "expr/rewrite.h"
+#include "format/print.h"
 #include "format/readers/record_reader.h"
 #include "query/bind/column_rules.h"
 #include "query/bind/level.h"
@@ -48,28 +49,45 @@ bool works_row_by_row(const Op& op) {
          std::holds_alternative<Unnest>(op);
 }
 
+// The fields of the input that a value may be, or be an element of. Empty if it is none.
+using Origin = std::vector<expr::PickedField>;
+
+// `columns` has the origin of each column. A path has no steps for arrays, so a subscript adds nothing to it.
+Origin origin_of(const Expr& value, std::span<const Origin> columns) {
+  constexpr size_t kFieldsMax = 64;
+  if (value.is_column()) return columns[value.index];
+  const bool by_list = value.is_call("#>") || value.is_call("#>>");
+  if ((!by_list && !value.is_call("->") && !value.is_call("->>")) || !value.args[1].value) return {};
+  const std::string& key = *value.args[1].value;
+  Origin origin = origin_of(value.args[0], columns);
+  if (!by_list && value.args[1].type != expr::kText) return origin;
+  const std::optional<std::vector<std::string>> steps = by_list ? expr::plain_steps(key) : std::vector{key};
+  if (!steps) return {};
+  for (const std::string& step : *steps) {
+    const Origin elements = by_list && expr::may_be_subscript(step) ? origin : Origin();
+    for (expr::PickedField& field : origin) field.path += format::to_json_string(step);
+    origin.insert(origin.end(), elements.begin(), elements.end());
+    if (origin.size() > kFieldsMax) return {};
+  }
+  return origin;
+}
+
 // Follows the input's fields through `ops`. One whose path ends in a dot is used, but not what lies in it.
 std::set<expr::PickedField> fields_used_by(std::span<const Op> ops, std::vector<Type> types) {
-  using Origin = std::optional<expr::PickedField>;
   std::set<expr::PickedField> used;
   std::vector<Origin> origins(types.size());  // By column.
-  for (uint32_t column = 0; column < types.size(); ++column) origins[column].emplace(column);
-  const auto origin_of = [&](const Expr& value) -> Origin {
-    const Origin picked = value.is_column() ? expr::PickedField{value.index} : expr::picked_field(value);
-    Origin origin = picked ? origins[picked->column] : std::nullopt;
-    if (origin) origin->path += picked->path;
-    return origin;
-  };
+  for (uint32_t column = 0; column < types.size(); ++column) origins[column] = {{column}};
   const auto use = [&](const Expr& value) {
     expr::rewrite(value, [&](const Expr& node) {
-      const Origin origin = origin_of(node);
-      if (origin) used.insert(*origin);
-      return origin ? std::optional(node) : std::nullopt;
+      const Origin origin = origin_of(node, origins);
+      used.insert(origin.begin(), origin.end());
+      return origin.empty() ? std::nullopt : std::optional(node);
     });
   };
   const auto pass_on = [&](const Expr& value, bool is_intact) {
-    Origin origin = is_intact && value.type == expr::kJsonb ? origin_of(value) : std::nullopt;
-    origin ? void(used.insert({origin->column, origin->path + '.'})) : use(value);
+    Origin origin = is_intact && value.type == expr::kJsonb ? origin_of(value, origins) : Origin();
+    if (origin.empty()) use(value);
+    for (const expr::PickedField& field : origin) used.insert({field.column, field.path + '.'});
     return origin;
   };
   for (const Op& op : ops) {
@@ -86,9 +104,7 @@ std::set<expr::PickedField> fields_used_by(std::span<const Op> ops, std::vector<
     types = types_after(op, std::move(types));
     origins.resize(types.size());
   }
-  for (const Origin& stored : origins) {
-    if (stored) used.insert(*stored);
-  }
+  for (const Origin& stored : origins) used.insert(stored.begin(), stored.end());
   return used;
 }
 
