@@ -13,4 +13,4 @@
 
 It was settled later: see [unclear input](../unclear-input.md).
 
-**Open in 0.5.1.** The first corner remains. `test_a_day_whose_midnight_comes_twice_is_that_of_date_trunc` is expected to fail.
+**The oracle was wrong** for the first corner. The manual defines a day as one stretch of time, and PostgreSQL has no `TUMBLE`. `test_a_day_whose_midnight_comes_twice_begins_at_the_first` asserts that.

@@ -19,4 +19,4 @@ not at all by a key that `WHERE` sets equal to a constant. If both `a` and a com
 
 **Tests.** `tests/sql/standard/aggregates.sql` and `tests/sql/streams/refusals.sql`.
 
-**Open in 0.5.1.** Of what still differs, `test_a_negated_key_of_grouping_sets` is expected to fail.
+**The oracle was wrong.** PostgreSQL 18.6 gives Millrace's answer to the negated key, unlike 15.20. `test_a_negated_key_of_grouping_sets_is_computed_from_that_key` asserts it. Two related queries still differ there, and Millrace follows the standard.

@@ -69,6 +69,8 @@ def check_final(final: RecentFinal, first: int, spoiled: set[int], verdict: Verd
     end, count = final.window
     if spoiled.isdisjoint(range(end, end - RECENT_VIEW_SIZE_MS, -1000)):
         verdict.expect("3: retention cuts no final", count == min(RECENT_VIEW_SIZE_MS, end - first), final)
-    if final.after:
+    if end < owed:
+        verdict.expect("3: a window comes again only as restated", final.status == "restated", final)
+    elif final.after:
         verdict.expect("3: retention makes no subscriber skip a final",
-                       end >= owed and spoiled.issuperset(range(owed, end, 1000)), final)
+                       spoiled.issuperset(range(owed, end, 1000)), final)

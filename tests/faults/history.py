@@ -253,10 +253,11 @@ class RollupRead:
 
 @dataclass
 class RecentFinal:
-    """What a subscriber of that view got after the window that ends at `after`: an end and a count."""
+    """What a subscriber of that view got after the finals through `after`: an end and a count."""
     at: float
     after: int
     window: tuple[int, int] | None   # None if it was told that retention had outrun it.
+    status: str = "final"
 
 
 @dataclass

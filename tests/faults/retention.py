@@ -105,7 +105,7 @@ class RecentSubscriber(Actor):
                 raise Failed(200, message["error"])
             if message["type"] == "window":
                 end, count = time_of(message["window_end"]), sum(row["n"] for row in message["rows"])
-                self.run.recorder.add(RecentFinal(time.time(), self.after, (end, count)))
-                self.cursor, self.after = message["cursor"], end
+                self.run.recorder.add(RecentFinal(time.time(), self.after, (end, count), message["status"]))
+                self.cursor, self.after = message["cursor"], max(self.after, end)
             if time.time() > leave_at:
                 return

@@ -133,6 +133,7 @@ def test_an_honest_history_passes() -> None:
     ("3: a roll-up outlives its records", change("rollup", counts=[(102_000, 1000), (103_000, 1000)])),
     ("3: a roll-up outlives", change("rollup", counts=[(101_000, 400), (102_000, 1000), (103_000, 1000)])),
     ("3: retention cuts no final", change("recent_final", window=(102_000, 1400))),
+    ("3: a window comes again only as restated", change("recent_final", after=102_000)),
     ("3: retention makes no subscriber skip", change("recent_final", window=(103_000, 3000))),
     ("3: only retention ends a subscription", change("outrun", at=110)),
     ("2: a key is stored once", change("stored", records=[A, A, B, C, LATE])),

@@ -17,7 +17,6 @@ import pytest
 
 import random_guards
 from harness.cluster import Cluster
-from harness.known import known_issue, where_it_shows
 from harness.postgres import Answer, Connection, ask, running_postgres
 from random_data import TABLES, ZONES, bulk_insert, inserts
 from random_queries import Generator
@@ -299,18 +298,7 @@ def test_a_day_whose_midnight_comes_twice_begins_at_the_first(shared_cluster: Cl
             ("2010-11-07 02:30:00+00", "2010-11-08 03:30:00+00")]
 
 
-@known_issue("K16: where clocks went back across midnight, a daily window differs from date_trunc")
-def test_a_day_whose_midnight_comes_twice_is_that_of_date_trunc(shared_cluster: Cluster,
-                                                                postgres: Connection) -> None:
-    time, zone = "timestamptz '2010-11-06 23:30-03:30'", "'America/St_Johns'"
-    starts = shared_cluster[0].sql(f"""WITH midnight(ts) AS (VALUES ({time}))
-        SELECT window_start FROM TUMBLE(midnight, ts, '1 day', zone => {zone})""")
-    with where_it_shows():
-        assert starts == postgres.execute(f"SELECT date_trunc('day', {time}, {zone})".encode()).fetchall()
-
-
-@known_issue("sets-1: where PostgreSQL 15 rewrites a key of grouping sets, the answer is the standard's")
-def test_a_negated_key_of_grouping_sets(shared_cluster: Cluster, postgres: Connection) -> None:
+def test_a_negated_key_of_grouping_sets_is_computed_from_that_key(shared_cluster: Cluster) -> None:
+    """As in the standard and in PostgreSQL 18. PostgreSQL 15 takes `NOT a = 1` for `a <> 1`."""
     query = "SELECT a, NOT a = 1 FROM generate_series(1, 2) a GROUP BY GROUPING SETS (a, a = 1) ORDER BY 1, 2"
-    with where_it_shows():
-        assert shared_cluster[0].sql(query) == postgres.execute(query.encode()).fetchall()
+    assert shared_cluster[0].sql(query) == [(1, None), (2, None), (None, False), (None, True)]
