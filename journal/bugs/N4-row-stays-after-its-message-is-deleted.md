@@ -8,9 +8,7 @@
 - **What else was weighed.** The row's own tombstone needs its key. Keeping every sent key on three replicas would cost as much as a roll-up, and the change logs lack erased keys. Stopping the publication would stop every quiet topic,
   since an empty partition does not show what it had. For the same reason, clearing the whole window and sending it again would repeat rows that the topic still has.
 - **Cost.** A consumer of such a topic must remember each row's partition and offset. A topic that Kafka has cut gets a few needless tombstones.
-- **Test.** `publications/test_deleted_messages.py`.
 - **Still open,** as a model found, testing the fixes. A consumer that goes by keys and tombstones alone, as the manual of 0.5.0 told it to, keeps the row.
-  `test_a_row_gets_its_tombstone_though_its_message_is_gone` is expected to fail.
 
 ## Why no fix is whole
 
@@ -22,3 +20,7 @@ The other way out is never to let Kafka delete the message. Sending each row aga
 
 This does not cover a row that leaves for another reason than an erasure. Its key could be kept: each batch's keys would be saved in a replicated table before Kafka gets them, for as long as their windows can change.
 That table would need erasure, retention, recovery and room as a roll-up does, and would lack whatever was sent before it. It has not been built.
+
+## The fix in 0.6
+
+The header is gone. A publication has [one of two modes](../publication-modes.md), and stops where it could not give a tombstone. The tests are in `publications/test_modes.py`.

@@ -1,5 +1,8 @@
 #include "cluster_sim/destinations.h"
 
+#include <ranges>
+#include <set>
+
 #include "base/async.h"
 
 namespace millrace::simulation {
@@ -8,19 +11,12 @@ class Destinations::Reader final : public publication::TopicReader {
  public:
   Reader(Destinations& kafka, Runtime& runtime) : kafka_(kafka), runtime_(runtime) {}
 
-  Task<std::vector<Offsets>> offsets() override {
-    co_await kafka_.travel(runtime_);
-    std::vector<Offsets> all;
-    all.reserve(kafka_.partitions_.size());
-    for (const auto& log : kafka_.partitions_) all.push_back({0, std::ssize(log)});
-    co_return all;
-  }
-
   Task<Fetched> read(int32_t partition, Offsets offsets) override {
     using Fate = Destinations::Stored::Fate;
     constexpr size_t kMessagesMax = 100;
     co_await sleep(runtime_, 1ms);
-    const auto& log = kafka_.partitions_.at(partition);
+    const auto& [log, first] = kafka_.partitions_.at(partition);
+    if (offsets.first < first) throw Error(sqlstate::kUnavailable, "the offset is out of range");
     if (log[offsets.first].fate == Fate::kOpen) throw Error(sqlstate::kUnavailable, "a transaction is open");
     Fetched fetched{.next = offsets.first};
     for (; fetched.next < offsets.end && fetched.messages.size() < kMessagesMax; ++fetched.next) {
@@ -52,8 +48,8 @@ class Destinations::Producer final : public publication::Topic {
     co_await arrive();
     for (const publication::MessageRun& run : runs) {
       for (const publication::TopicMessage& message : run.messages) {
-        kafka_.partitions_.at(checksum(message.key) % kafka_.partitions_.size())
-            .push_back({message, {run.headers.begin(), run.headers.end()}});
+        kafka_.partitions_.at(run.partition.value_or(checksum(message.key) % kafka_.partitions_.size()))
+            .log.push_back({message, {run.headers.begin(), run.headers.end()}});
       }
     }
     co_await kafka_.travel(runtime_);
@@ -63,6 +59,19 @@ class Destinations::Producer final : public publication::Topic {
     co_await arrive();
     kafka_.end_transaction(Stored::Fate::kCommitted);
     co_await kafka_.travel(runtime_);
+  }
+
+  Task<std::optional<std::string>> cleanup_policy() override {
+    co_await kafka_.travel(runtime_);
+    co_return kafka_.is_compacted ? "compact" : "delete";
+  }
+
+  Task<std::vector<publication::TopicReader::Offsets>> offsets() override {
+    co_await kafka_.travel(runtime_);
+    std::vector<publication::TopicReader::Offsets> all;
+    all.reserve(kafka_.partitions_.size());
+    for (const auto& [log, first] : kafka_.partitions_) all.push_back({first, std::ssize(log)});
+    co_return all;
   }
 
   Task<std::unique_ptr<publication::TopicReader>> open_reader() override {
@@ -94,11 +103,35 @@ Task<> Destinations::travel(Runtime& runtime) {
 }
 
 void Destinations::end_transaction(Stored::Fate fate) {
-  for (std::vector<Stored>& log : partitions_) {
+  for (auto& [log, first] : partitions_) {
+    if (log.empty() || log.back().fate != Stored::Fate::kOpen) continue;
     for (Stored& stored : log) {
       if (stored.fate != Stored::Fate::kOpen) continue;
       stored.fate = fate;
       if (fate == Stored::Fate::kCommitted) on_commit(stored.message);
+    }
+    log.push_back({.fate = Stored::Fate::kHidden});
+  }
+}
+
+// It keeps the last committed message of each key, unless that is a tombstone.
+void Destinations::compact() {
+  for (auto& [log, first] : partitions_) {
+    std::set<std::string_view> later_keys;
+    for (auto& [message, headers, fate] : std::views::reverse(log)) {
+      if (fate == Stored::Fate::kCommitted &&
+          (!later_keys.insert(message.key).second || message.value.empty()))
+        fate = Stored::Fate::kHidden;
+    }
+  }
+}
+
+// It deletes some or all of the messages before any open transaction.
+void Destinations::cut() {
+  for (auto& [log, first] : partitions_) {
+    const int64_t end = random_.chance(0.3) ? std::ssize(log) : first + random_.below(log.size() - first + 1);
+    for (; first < end && log[first].fate != Stored::Fate::kOpen; ++first) {
+      if (log[first].fate == Stored::Fate::kCommitted) on_cut(log[first].message);
     }
   }
 }

@@ -12,9 +12,16 @@ class Destinations {
 
   publication::Connectors connectors(Runtime& runtime);
 
+  // These do at once what Kafka does now and then.
+  void compact();
+  void cut();
+  void widen() { partitions_.emplace_back(); }
+
   // While it is set, calls fail before or after they take effect, and requests arrive after later ones.
   bool is_faulty = true;
+  bool is_compacted = false;
   std::function<void(const publication::TopicMessage&)> on_commit;
+  std::function<void(const publication::TopicMessage&)> on_cut;  // For each committed one that is deleted.
   std::function<void(const HttpRequest&)> on_request;
 
  private:
@@ -22,11 +29,21 @@ class Destinations {
   class Reader;
 
   struct Stored {
-    enum class Fate : uint8_t { kOpen, kCommitted, kAborted };
+    enum class Fate : uint8_t {
+      kOpen,
+      kCommitted,
+      kAborted,
+      kHidden
+    };  // A marker is hidden, and so is what compaction has removed.
 
     publication::TopicMessage message;
     std::map<std::string, std::string> headers;
     Fate fate = Fate::kOpen;
+  };
+
+  struct Partition {
+    std::vector<Stored> log;
+    int64_t first = 0;
   };
 
   // One way of a call. Throws if it is lost.
@@ -35,7 +52,7 @@ class Destinations {
   Task<Result<HttpResponse>> post(Runtime& runtime, HttpRequest request);
 
   sim::Random& random_;
-  std::array<std::vector<Stored>, 2> partitions_;
+  std::vector<Partition> partitions_{2};
   uint64_t epoch_ = 0;
   std::vector<HttpRequest> held_up_;
 };

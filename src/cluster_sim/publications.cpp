@@ -13,6 +13,12 @@ Timestamp time_of(Json text) { return timestamp(format::parse_timestamp(text.get
 Timestamp end_of(Json object) { return time_of(object["window_end"]); }
 int32_t group_of(Json row) { return static_cast<int32_t>(row["g"].get_int64()); }
 
+// Whether a clear, as either destination gets it, is for the window with this end.
+bool clears(Json message, Timestamp end) {
+  return (message["after"].is_null() || end > time_of(message["after"])) &&
+         (message["before"].is_null() || end < time_of(message["before"]));
+}
+
 Totals totals_of(Json row) {
   return {row["n"].get_int64(), row["total"].get_int64(), static_cast<int32_t>(row["top"].get_int64())};
 }
@@ -22,8 +28,16 @@ Totals totals_of(Json row) {
 Publications::Publications(Stage& stage)
     : stage_(stage),
       view_(stage.scenario.views[*stage.scenario.published]),
-      has_faults_(!stage.scenario.mild || stage.random.chance(0.5)) {
+      has_faults_(!stage.scenario.mild || stage.random.chance(0.5)),
+      is_log_(stage.random.chance(0.6)),
+      is_cut_(is_log_ && stage.random.chance(0.5)) {
   Destinations& destinations = stage.nodes.destinations;
+  destinations.is_compacted = !is_log_ || (!is_cut_ && stage.random.chance(0.5));
+  destinations.on_cut = [this](const publication::TopicMessage& message) {
+    simdjson::dom::parser parser;
+    if (const Json key = parser.parse(message.key); key["window_end"].is_string())
+      cut_through_ = std::max(cut_through_, end_of(key));
+  };
   destinations.on_commit = [this](const publication::TopicMessage& message) {
     stage_.check([&] { take_message(message); });
   };
@@ -38,12 +52,21 @@ std::vector<std::string> Publications::create_statements() const {
         "CREATE PUBLICATION to_{0} FOR TABLE {1} WITH (connector = '{0}', {2}, hold_retention = '1 hour')",
         connector, view_.name, options);
   };
-  return {create("kafka", "connection = 'broker', topic = 't'"),
+  // Otherwise the mode follows the topic.
+  const bool states_mode = is_log_ && stage_.nodes.destinations.is_compacted;
+  return {create("kafka",
+                 fmt::format("connection = 'broker', topic = 't'{}", states_mode ? ", mode = 'append'" : "")),
           create("webhook", "url = 'http://receiver/'")};
 }
 
 void Publications::tick() {
-  stage_.nodes.destinations.is_faulty = has_faults_ && !stage_.healed;
+  Destinations& destinations = stage_.nodes.destinations;
+  destinations.is_faulty = has_faults_ && !stage_.healed;
+  if (!stage_.healed && stage_.random.chance(0.02)) {
+    if (destinations.is_compacted) destinations.compact();
+    if (is_cut_) destinations.cut();
+    if (is_log_ && stage_.random.chance(0.1)) destinations.widen();
+  }
   const Moment due{stage_.world.elapsed() - kChangeDelayMax};
   if (due.elapsed < (has_faults_ ? stage_.healed_at : 0s) || !stage_.random.chance(0.05)) return;
   Timestamp through = kBeginningOfTime;
@@ -63,22 +86,41 @@ void Publications::note_row(Timestamp end, int32_t group, Totals totals) {
 }
 
 void Publications::take_message(const publication::TopicMessage& message) {
+  spdlog::debug("the topic gets {} {}", message.key, message.value);
+  if (message.value.starts_with(R"({"op":"clear")")) return take_clear(message);
   simdjson::dom::parser parser;
   const Json key = parser.parse(message.key);
   const Timestamp end = end_of(key);
   const int32_t group = group_of(key);
-  spdlog::debug("the topic gets {} {}", message.key, message.value);
-  const auto [last, is_first] = last_messages_.try_emplace(message.key);
-  require(is_first ? !message.value.empty() : last->second != message.value,
-          "the topic got {} {} for no change", message.key, message.value);
-  last->second = message.value;
-  ++stage_.counters[message.value.empty() ? "tombstones_published" : "rows_published"];
-  if (message.value.empty()) {
+  std::string& last = last_rows_[{end, group}];
+  // Nobody can tell what a window has had once Kafka has deleted its messages.
+  const bool may_repeat = end <= cut_through_;
+  std::string row = message.value;
+  if (is_log_) {
+    const Json change = parser.parse(message.value);
+    const std::string_view op = change["op"].get_string().value();
+    row = op == "remove" ? "" : simdjson::minify(change["row"].value());
+    require(op == "add" ? last.empty() : !last.empty() || is_cut_, "the topic got {} after {}", message.value,
+            last);
+  }
+  require(row != last || may_repeat, "the topic got {} {} for no change", message.key, message.value);
+  last = row;
+  ++stage_.counters[!row.empty() ? "rows_published" : is_log_ ? "removals_logged" : "tombstones_published"];
+  if (row.empty()) {
     in_topic_[end].erase(group);
   } else {
-    const Totals totals = in_topic_[end][group] = totals_of(parser.parse(message.value));
+    const Totals totals = in_topic_[end][group] = totals_of(parser.parse(row));
     note_row(end, group, totals);
   }
+}
+
+void Publications::take_clear(const publication::TopicMessage& message) {
+  require(is_cut_, "the topic got {}, though it has lost no message", message.value);
+  ++stage_.counters["clears_logged"];
+  simdjson::dom::parser parser;
+  const Json clear = parser.parse(message.value);
+  std::erase_if(in_topic_, [&](const auto& window) { return clears(clear, window.first); });
+  std::erase_if(last_rows_, [&](const auto& row) { return clears(clear, row.first.first); });
 }
 
 // It does just what the manual asks of a receiver.
@@ -98,10 +140,7 @@ void Publications::take_request(const HttpRequest& request) {
   sequence_ = sequence;
   for (const Json message : batch["messages"].get_array()) {
     if (message["type"].get_string().value() == "clear") {
-      std::erase_if(at_webhook_, [&](const auto& window) {
-        return (message["after"].is_null() || window.first > time_of(message["after"])) &&
-               (message["before"].is_null() || window.first < time_of(message["before"]));
-      });
+      std::erase_if(at_webhook_, [&](const auto& window) { return clears(message, window.first); });
       continue;
     }
     WindowRows& rows = at_webhook_[end_of(message)];

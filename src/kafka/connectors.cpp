@@ -16,34 +16,18 @@ Task<T> watched(BlockingCalls& calls, Work work) {
   return calls.run(std::move(work), 40s);
 }
 
+// Waits for the brokers. Consumers of one purpose and size share a client.
+std::shared_ptr<Consumer> open_consumer(const std::shared_ptr<Handles>& handles,
+                                        const publication::TopicAddress& address, Purpose purpose) {
+  const size_t bytes = std::clamp(std::bit_ceil(address.room_bytes), kQueueBytesMin, kQueueBytesMax);
+  return closing_aside<Consumer>(handles, for_consumers(parse_producer_connection(address.connection)),
+                                 Tuning{purpose, bytes, 10ms});
+}
+
 class BackReader final : public publication::TopicReader {
  public:
-  // Waits for the brokers.
-  BackReader(BlockingCalls& calls, const std::shared_ptr<Handles>& handles,
-             const publication::TopicAddress& address)
-      : calls_(calls), topic_(address.topic) {
-    const Properties connection = for_consumers(parse_producer_connection(address.connection));
-    // Readers of one size share a client.
-    const size_t bytes = std::clamp(std::bit_ceil(address.room_bytes), kQueueBytesMin, kQueueBytesMax);
-    gauge_ = closing_aside<Consumer>(handles, connection, Tuning{Purpose::kGauging, bytes});
-    consumer_ = closing_aside<Consumer>(handles, connection, Tuning{Purpose::kLooking, bytes, 10ms});
-  }
-
-  Task<std::vector<Offsets>> offsets() override {
-    return watched(calls_, [gauge = gauge_, topic = topic_](const std::stop_token&) {
-      const std::vector<TopicPartition> partitions =
-          or_throw(gauge->list_partitions(topic, kFirstAnswerWithin));
-      const kafka::Offsets firsts = gauge->first_offsets(partitions);
-      const kafka::Offsets ends = gauge->end_offsets(partitions);
-      if (firsts.size() != partitions.size() || ends.size() != partitions.size())
-        throw Error(sqlstate::kUnavailable, "topic {} does not tell where its partitions end", topic);
-      std::vector<Offsets> all;
-      all.reserve(partitions.size());
-      for (const TopicPartition& partition : partitions)
-        all.push_back({firsts.at(partition), ends.at(partition)});
-      return all;
-    });
-  }
+  BackReader(BlockingCalls& calls, std::string topic, std::shared_ptr<Consumer> consumer)
+      : calls_(calls), topic_(std::move(topic)), consumer_(std::move(consumer)) {}
 
   Task<Fetched> read(int32_t partition, Offsets offsets) override {
     return watched(calls_, [consumer = consumer_, partition = TopicPartition{topic_, partition}, offsets](
@@ -53,7 +37,6 @@ class BackReader final : public publication::TopicReader {
  private:
   BlockingCalls& calls_;
   std::string topic_;
-  std::shared_ptr<Consumer> gauge_;
   std::shared_ptr<Consumer> consumer_;
 };
 
@@ -63,12 +46,13 @@ class Topic final : public publication::Topic {
       : calls_(calls), handles_(std::move(handles)), address_(std::move(address)) {}
 
   Task<> fence() override {
-    producer_ =
+    std::tie(producer_, gauge_) =
         co_await watched(calls_, [handles = handles_, address = address_](const std::stop_token& stop) {
+          auto gauge = open_consumer(handles, address, Purpose::kGauging);
           auto producer =
               closing_aside<Producer>(handles, parse_producer_connection(address.connection), address);
           producer->fence(stop);
-          return producer;
+          return std::pair(producer, gauge);
         });
   }
 
@@ -82,9 +66,31 @@ class Topic final : public publication::Topic {
     return watched(calls_, [producer = producer_](const std::stop_token& stop) { producer->commit(stop); });
   }
 
+  Task<std::optional<std::string>> cleanup_policy() override {
+    return watched(calls_,
+                   [producer = producer_](const std::stop_token&) { return producer->cleanup_policy(); });
+  }
+
+  Task<std::vector<publication::TopicReader::Offsets>> offsets() override {
+    return watched(calls_, [gauge = gauge_, topic = address_.topic](const std::stop_token&) {
+      const std::vector<TopicPartition> partitions =
+          or_throw(gauge->list_partitions(topic, kFirstAnswerWithin));
+      const Offsets firsts = gauge->first_offsets(partitions);
+      const Offsets ends = gauge->end_offsets(partitions);
+      if (partitions.empty() || firsts.size() != partitions.size() || ends.size() != partitions.size())
+        throw Error(sqlstate::kUnavailable, "topic {} does not tell where its partitions end", topic);
+      std::vector<publication::TopicReader::Offsets> all;
+      all.reserve(partitions.size());
+      for (const TopicPartition& partition : partitions)
+        all.push_back({firsts.at(partition), ends.at(partition)});
+      return all;
+    });
+  }
+
   Task<std::unique_ptr<publication::TopicReader>> open_reader() override {
     return watched(calls_, [&calls = calls_, handles = handles_, address = address_](const std::stop_token&) {
-      return std::unique_ptr<publication::TopicReader>(std::make_unique<BackReader>(calls, handles, address));
+      return std::unique_ptr<publication::TopicReader>(std::make_unique<BackReader>(
+          calls, address.topic, open_consumer(handles, address, Purpose::kLooking)));
     });
   }
 
@@ -93,6 +99,7 @@ class Topic final : public publication::Topic {
   std::shared_ptr<Handles> handles_;
   publication::TopicAddress address_;
   std::shared_ptr<Producer> producer_;
+  std::shared_ptr<Consumer> gauge_;
 };
 
 std::string check_connection(std::string_view text) {

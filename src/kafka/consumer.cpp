@@ -429,16 +429,21 @@ publication::TopicReader::Fetched Consumer::read_back(const TopicPartition& part
   if (!started_.contains(partition) || offsets.first != read_back_to_) {
     while (!started_.empty()) stop(started_.begin()->first);
     start({{partition, offsets.first}});
+    read_back_heard_at_ = Clock::now();
   }
   publication::TopicReader::Fetched fetched{.next = offsets.first};
   for (size_t bytes = 0; fetched.next < offsets.end && bytes < kBytesMax;) {
-    const Received message = receive(Clock::now() + kPatience);
+    const Received message = receive(Clock::now() + kBrokerTimeout);
+    if (!message && Clock::now() - read_back_heard_at_ < kPatience) break;
+    read_back_heard_at_ = Clock::now();
+    // librdkafka gives nothing while it passes aborted messages, however many there are. It is doing that if
+    // the broker answers, and lets it read further.
+    if (!message && end_offsets({partition})[partition] > fetched.next) break;
     if (!message ||
         (message->err != RD_KAFKA_RESP_ERR_NO_ERROR && message->err != RD_KAFKA_RESP_ERR__PARTITION_EOF)) {
       throw Error(sqlstate::kUnavailable, "reading partition {} of topic {}: {}", partition.number,
                   partition.topic,
-                  message ? rd_kafka_message_errstr(message.get())
-                          : "its broker does not answer, or another producer's transaction is open");
+                  message ? rd_kafka_message_errstr(message.get()) : "a transaction is open");
     }
     // That end is where the first open transaction begins, so there may be more to wait for.
     const bool is_end = message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;

@@ -99,6 +99,7 @@ class Consumer {
   std::map<TopicPartition, std::shared_ptr<rd_kafka_topic_s>> started_;
   Landmarks beacons_;
   int64_t read_back_to_ = 0;  // Where read_back() would go on.
+  std::chrono::steady_clock::time_point read_back_heard_at_;
   uint64_t complaints_heard_ = 0;
   std::atomic<bool> is_drained_ = false;
   // Since the fetchers were last woken.

@@ -96,6 +96,13 @@ Handle::Handle(Properties properties) {
                                if (code != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN)
                                  static_cast<Handle*>(self)->complain(text);
                              });
+  if (properties.contains(kTransactionalId)) {
+    rd_kafka_conf_set_dr_msg_cb(
+        config.get(), [](rd_kafka_t* /*client*/, const rd_kafka_message_t* message, void* self) {
+          int none = 0;
+          static_cast<Handle*>(self)->write_error_.compare_exchange_strong(none, message->err);
+        });
+  }
 
   ErrorText error{};
   client_ = rd_kafka_new(properties.contains(kTransactionalId) ? RD_KAFKA_PRODUCER : RD_KAFKA_CONSUMER,

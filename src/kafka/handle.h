@@ -55,6 +55,9 @@ class Handle {
   void claim(const std::set<TopicPartition>& partitions);
   void release(const TopicPartition& partition);
 
+  // librdkafka's code for why the first of a producer's messages has failed, or zero.
+  int write_error() const { return write_error_; }
+
   void complain(std::string_view complaint);
   // The last thing that librdkafka complained of, if there have been more than `heard`, which is updated.
   std::string complaint_after(uint64_t& heard);
@@ -65,6 +68,7 @@ class Handle {
   std::set<TopicPartition> claimed_;
   std::string complaint_;
   uint64_t complaints_ = 0;
+  std::atomic<int> write_error_ = 0;
   rd_kafka_s* client_;
 };
 

@@ -18,6 +18,7 @@ constexpr size_t kBytesPerMessage = 256;  // Besides its text.
 
 Properties with_id(Properties connection, const std::string& id) {
   connection[kTransactionalId] = id;
+  connection["delivery.report.only.error"] = "true";
   return connection;
 }
 
@@ -57,8 +58,7 @@ void Producer::finish(rd_kafka_error_t* (*call)(rd_kafka_t*, int), std::string_v
   }
 }
 
-// Writing would tell of a missing topic only after half a minute.
-void Producer::check_topic() {
+int32_t Producer::find_broker() {
   const std::string what = fmt::format("topic {}", rd_kafka_topic_name(topic_.get()));
   const rd_kafka_metadata_t* answer = nullptr;
   if (const rd_kafka_resp_err_t code =
@@ -70,10 +70,49 @@ void Producer::check_topic() {
   for (const rd_kafka_metadata_topic_t& topic : std::span(metadata->topics, metadata->topic_cnt)) {
     if (topic.err != RD_KAFKA_RESP_ERR_NO_ERROR) fail(what, rd_kafka_err2str(topic.err));
   }
+  if (metadata->broker_cnt == 0) fail(what, "no broker is up");
+  return metadata->brokers[0].id;
+}
+
+std::optional<std::string> Producer::cleanup_policy() {
+  constexpr std::string_view kWhat = "asking for the topic's cleanup.policy";
+  const Owned<rd_kafka_AdminOptions_t, rd_kafka_AdminOptions_destroy> options(
+      rd_kafka_AdminOptions_new(handle_->get(), RD_KAFKA_ADMIN_OP_DESCRIBECONFIGS));
+  std::array<char, 256> ignored{};
+  rd_kafka_AdminOptions_set_request_timeout(options.get(), kFirstAnswerWithin / 1ms, ignored.data(),
+                                            ignored.size());
+  // Any broker can tell, and by default it would wait for the controller.
+  rd_kafka_AdminOptions_set_broker(options.get(), find_broker(), ignored.data(), ignored.size());
+  const Owned<rd_kafka_ConfigResource_t, rd_kafka_ConfigResource_destroy> topic(
+      rd_kafka_ConfigResource_new(RD_KAFKA_RESOURCE_TOPIC, rd_kafka_topic_name(topic_.get())));
+  const Owned<rd_kafka_queue_t, rd_kafka_queue_destroy> queue(rd_kafka_queue_new(handle_->get()));
+  rd_kafka_ConfigResource_t* asked = topic.get();
+  rd_kafka_DescribeConfigs(handle_->get(), &asked, 1, options.get(), queue.get());
+  const Owned<rd_kafka_event_t, rd_kafka_event_destroy> answer(
+      rd_kafka_queue_poll(queue.get(), kPatience / 1ms));
+  if (!answer) fail(kWhat, "the brokers do not answer");
+  const rd_kafka_resp_err_t code = rd_kafka_event_error(answer.get());
+  if (code == RD_KAFKA_RESP_ERR__UNSUPPORTED_FEATURE) return std::nullopt;
+  if (code != RD_KAFKA_RESP_ERR_NO_ERROR) fail(kWhat, rd_kafka_err2str(code));
+
+  size_t count = 0;
+  const rd_kafka_ConfigResource_t** topics =
+      rd_kafka_DescribeConfigs_result_resources(rd_kafka_event_DescribeConfigs_result(answer.get()), &count);
+  if (count == 0) return std::nullopt;
+  if (const rd_kafka_resp_err_t refusal = rd_kafka_ConfigResource_error(topics[0]);
+      refusal != RD_KAFKA_RESP_ERR_NO_ERROR)
+    fail(kWhat, rd_kafka_err2str(refusal));
+  const rd_kafka_ConfigEntry_t** entries = rd_kafka_ConfigResource_configs(topics[0], &count);
+  for (const rd_kafka_ConfigEntry_t* entry : std::span(entries, count)) {
+    const char* value = rd_kafka_ConfigEntry_value(entry);
+    if (rd_kafka_ConfigEntry_name(entry) == std::string_view("cleanup.policy") && value != nullptr)
+      return value;
+  }
+  return std::nullopt;
 }
 
 void Producer::fence(const std::stop_token& stop) {
-  check_topic();
+  find_broker();  // Writing would tell of a missing topic only after half a minute.
   if (!stop.stop_requested()) finish(rd_kafka_init_transactions, "starting transactions", stop);
 }
 
@@ -105,22 +144,25 @@ void Producer::produce(const publication::MessageRun& run, const publication::To
     return decltype(rd_kafka_vu_t::u){
         .mem = {text.empty() ? nullptr : const_cast<char*>(text.data()), text.size()}};
   };
-  const rd_kafka_vu_t parts[] = {{RD_KAFKA_VTYPE_RKT, {.rkt = topic_.get()}},
-                                 {RD_KAFKA_VTYPE_MSGFLAGS, {.i = RD_KAFKA_MSG_F_COPY}},
-                                 {RD_KAFKA_VTYPE_KEY, memory(message.key)},
-                                 {RD_KAFKA_VTYPE_VALUE, memory(message.value)},
-                                 {RD_KAFKA_VTYPE_HEADERS, {.headers = headers.get()}}};
+  const rd_kafka_vu_t parts[] = {
+      {RD_KAFKA_VTYPE_RKT, {.rkt = topic_.get()}},
+      {RD_KAFKA_VTYPE_PARTITION, {.i32 = run.partition.value_or(RD_KAFKA_PARTITION_UA)}},
+      {RD_KAFKA_VTYPE_MSGFLAGS, {.i = RD_KAFKA_MSG_F_COPY}},
+      {RD_KAFKA_VTYPE_KEY, memory(message.key)},
+      {RD_KAFKA_VTYPE_VALUE, memory(message.value)},
+      {RD_KAFKA_VTYPE_HEADERS, {.headers = headers.get()}}};
   if (const Failure failure{rd_kafka_produceva(handle_->get(), parts, std::size(parts))})
     fail("writing " + run.subject, rd_kafka_error_string(failure.get()));
   std::ignore = headers.release();  // The message has taken them.
 }
 
-// A message that fails is told of by the next call.
 void Producer::flush(const std::stop_token& stop) {
   const Clock::time_point deadline = Clock::now() + kPatience;
   while (rd_kafka_flush(handle_->get(), kStepMillis) != RD_KAFKA_RESP_ERR_NO_ERROR) {
     if (stop.stop_requested() || Clock::now() >= deadline) fail("writing", "the brokers do not answer");
   }
+  if (const int code = handle_->write_error(); code != 0)
+    fail("writing", rd_kafka_err2str(static_cast<rd_kafka_resp_err_t>(code)));
 }
 
 void Producer::commit(const std::stop_token& stop) {

@@ -22,9 +22,11 @@ class Producer {
   void fence(const std::stop_token& stop);
   void write(const std::vector<publication::MessageRun>& runs, const std::stop_token& stop);
   void commit(const std::stop_token& stop);
+  std::optional<std::string> cleanup_policy();
 
  private:
-  void check_topic();
+  // Throws if the topic is missing. Gives a broker that is up.
+  int32_t find_broker();
   void produce(const publication::MessageRun& run, const publication::TopicMessage& message);
   void flush(const std::stop_token& stop);
   void finish(rd_kafka_error_s* (*call)(rd_kafka_s*, int), std::string_view what,

@@ -13,7 +13,7 @@ Position position_of(const partition::PublicationMark& mark) {
 Task<> Checkpoint::claim() {
   mark_ = co_await partition::claim_publication(router_, table_, publication_);
   progress_ = mark_.progress;
-  position_ = saved_ = position_of(mark_);
+  position_ = position_of(mark_);
 }
 
 void Checkpoint::release(Timestamp needed_from, uint32_t restated) {
@@ -21,11 +21,13 @@ void Checkpoint::release(Timestamp needed_from, uint32_t restated) {
   progress_.restated = restated;
 }
 
+// It compares what would be stored, since an older layout leaves some fields out.
+bool Checkpoint::is_saved() const { return to_stored(position_).view() == mark_.progress.position; }
+
 Task<> Checkpoint::save() {
   ++progress_.number;
   progress_.position = to_stored(position_).view();
   mark_ = co_await partition::note_published(router_, table_, publication_, progress_);
-  saved_ = position_of(mark_);
 }
 
 }  // namespace millrace::publication

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "partition/clock/client.h"
+#include "publication/topic_mark.h"
 
 namespace millrace::publication {
 
@@ -20,8 +21,8 @@ struct Position {
   uint64_t incarnations = 0;  // How many the cluster had had by that batch.
   // Windows that start earlier may have been sent, and have expired, before a loss took the whole position.
   Timestamp spared_before = kBeginningOfTime;
-
-  bool operator==(const Position&) const = default;
+  Since<8> since_8;
+  TopicMark topic;
 };
 
 class Checkpoint {
@@ -36,7 +37,7 @@ class Checkpoint {
   const partition::PublicationMark& mark() const { return mark_; }
   // Lets retention go on, with the next save(). See partition::PublicationProgress.
   void release(Timestamp needed_from, uint32_t restated);
-  bool is_saved() const { return position_ == saved_; }
+  bool is_saved() const;
   // Throws if another sender has claimed the publication. Calls may overlap.
   Task<> save();
 
@@ -47,7 +48,6 @@ class Checkpoint {
   partition::PublicationMark mark_;
   partition::PublicationProgress progress_;
   Position position_;
-  Position saved_;
 };
 
 }  // namespace millrace::publication

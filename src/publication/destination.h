@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/task.h"
@@ -11,14 +12,16 @@ namespace millrace::publication {
 
 struct TopicMessage {
   std::string key;
-  std::string value;  // Empty for a tombstone.
+  std::string value;      // Empty for a tombstone.
+  bool replaces = false;  // The topic has, or may have had, another row with this key.
 };
 
 // Messages that have the same headers.
 struct MessageRun {
   std::vector<std::pair<std::string, std::string>> headers;
   std::vector<TopicMessage> messages;
-  std::string subject;  // For an error.
+  std::string subject;               // For an error.
+  std::optional<int32_t> partition;  // By default each message's key decides.
 };
 
 // By which a publication knows its own messages again.
@@ -44,9 +47,8 @@ class TopicReader {
 
   virtual ~TopicReader() = default;
 
-  // By partition. The ends count the messages of open transactions too.
-  virtual Task<std::vector<Offsets>> offsets() = 0;
-  // The first few of these, in order. It waits for open transactions among them.
+  // The first few of these, in order. It waits for open transactions among them. While it is passing aborted
+  // messages it may give none, and `next` may then be where it began.
   virtual Task<Fetched> read(int32_t partition, Offsets offsets) = 0;
 };
 
@@ -60,8 +62,15 @@ class Topic {
   // and those can commit no more.
   virtual Task<> fence() = 0;
   // Begins a transaction, if none is open.
+  // When it returns, the brokers have all the messages.
   virtual Task<> write(std::vector<MessageRun> runs) = 0;
   virtual Task<> commit() = 0;
+  // Nothing if the brokers have no way to tell.
+  virtual Task<std::optional<std::string>> cleanup_policy() = 0;
+
+  // These two may run beside the others, and fail without harm to them.
+  // By partition. The ends count the messages of open transactions too.
+  virtual Task<std::vector<TopicReader::Offsets>> offsets() = 0;
   virtual Task<std::unique_ptr<TopicReader>> open_reader() = 0;
 };
 

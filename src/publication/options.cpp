@@ -6,12 +6,16 @@
 
 #include <algorithm>
 
+#include "base/finalized.h"
+
 namespace millrace::publication {
 namespace {
 
 using catalog::PublicationDef;
 
 constexpr const char* kConnection = "connection";
+constexpr const char* kMode = "mode";
+constexpr const char* kModeByTopic = "by topic";  // Stored if none is given.
 constexpr const char* kUrl = "url";
 constexpr const char* kSecret = "secret";
 constexpr const char* kAuthorities = "ca";
@@ -62,6 +66,14 @@ void set_connector(PublicationDef& def, const std::map<std::string, std::string>
   }
 }
 
+// A log's removals cannot become tombstones, so a publication that may have written one keeps its mode.
+void check_mode(const PublicationDef& def, const std::string& mode) {
+  refuse_until_finalized("a publication's mode");
+  if (mode != "upsert" && mode != "append") refuse("mode must be 'upsert' or 'append'");
+  if (mode == "upsert" && (mode_of(def) == Mode::kAppend || mode_of(def) == Mode::kByTopic))
+    refuse("a publication's mode can be changed only to 'append'; create another publication");
+}
+
 std::string purpose_of(std::string_view option) { return fmt::format("publication {}", option); }
 
 // Empty if it has none.
@@ -82,7 +94,8 @@ void set_destination(PublicationDef& def, const std::map<std::string, std::strin
                      const Connectors& connectors, const std::optional<Vault>& vault) {
   set_connector(def, given);
   using Names = std::vector<std::string>;
-  const Names allowed = goes_to_kafka(def) ? Names{kConnection, kTopic} : Names{kUrl, kSecret, kAuthorities};
+  const Names allowed =
+      goes_to_kafka(def) ? Names{kConnection, kTopic, kMode} : Names{kUrl, kSecret, kAuthorities};
   for (const auto& [name, value] : given) {
     if (name == kConnector) continue;
     if (std::ranges::count(allowed, name) == 0) {
@@ -91,19 +104,28 @@ void set_destination(PublicationDef& def, const std::map<std::string, std::strin
     }
     if (value.size() > kValueBytesMax) refuse("{} can have {} bytes", name, kValueBytesMax);
     if (name == kTopic) check_topic(value);
+    if (name == kMode) check_mode(def, value);
     if (name == kSecret) signing_key(value);
     if (name == kUrl) def.options[kHosts] = origin_of(value);
     if (name == kConnection) def.options[kHosts] = connectors.check_connection(value);
-    if (name == kTopic || name == kAuthorities) {
+    if (name == kTopic || name == kMode || name == kAuthorities) {
       def.options[name] = value;
     } else {
       def.secrets[name] = {vault ? vault->encrypt(value, purpose_of(name)) : value, vault.has_value()};
     }
   }
-  for (const std::string& name : goes_to_kafka(def) ? allowed : Names{kUrl}) {
+  if (goes_to_kafka(def) && def.id == 0 && is_finalized()) def.options.emplace(kMode, kModeByTopic);
+  for (const std::string& name : goes_to_kafka(def) ? Names{kConnection, kTopic} : Names{kUrl}) {
     if (!def.options.contains(name) && !def.secrets.contains(name))
       refuse("a {} publication needs the option {}", def.options.at(kConnector), name);
   }
+}
+
+Mode mode_of(const PublicationDef& def) {
+  const auto mode = def.options.find(kMode);
+  if (mode == def.options.end()) return Mode::kUnstated;
+  if (mode->second == kModeByTopic) return Mode::kByTopic;
+  return mode->second == "append" ? Mode::kAppend : Mode::kUpsert;
 }
 
 std::string connection_of(const PublicationDef& def, const std::optional<Vault>& vault) {

@@ -12,6 +12,15 @@ inline constexpr const char* kTopic = "topic";
 // Not an option. It is what may be shown of `connection` or `url`.
 inline constexpr const char* kHosts = "hosts";
 
+// The form of a Kafka publication's messages, as its definition asks for it.
+enum class Mode : uint8_t {
+  kByTopic,  // The first sender chooses one of the next two.
+  kUpsert,
+  kAppend,
+  // Made before there were modes. It has upsert's form on any topic, and stops if it needs a deleted message.
+  kUnstated,
+};
+
 struct WebhookAddress {
   std::string url;
   std::string key;  // To sign with. Empty if there is none.
@@ -25,6 +34,8 @@ void set_destination(catalog::PublicationDef& def, const std::map<std::string, s
 inline bool goes_to_kafka(const catalog::PublicationDef& def) {
   return def.options.at(kConnector) == "kafka";
 }
+
+Mode mode_of(const catalog::PublicationDef& def);
 
 // Both throw if the secrets cannot be decrypted.
 std::string connection_of(const catalog::PublicationDef& def, const std::optional<Vault>& vault);

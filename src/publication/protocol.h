@@ -20,6 +20,8 @@ struct SenderStatus {
   uint64_t rows = 0;
   uint64_t claim = 0;  // Of two nodes that answer for it, the one with the higher has taken over.
   Address node;
+  Since<8> since_8;
+  std::string mode;  // Of a Kafka publication, once the sender knows it.
 };
 
 struct ListSenders {

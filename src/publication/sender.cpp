@@ -52,6 +52,7 @@ class Sender::Attempt {
 
     sink_ = make_sink(fmt::format("millrace-{:016x}-{}", state->cluster, def_.id));
     in_doubt_ = co_await sink_->open(through());
+    if (goes_to_kafka(def_)) sender_.status_.mode = checkpoint_.position().topic.is_log ? "append" : "upsert";
     // These cannot be computed again, so they stay as they are.
     const Timestamp first_claimed =
         std::max(through(), format_->shown(last_cut_by(cursor_.claims_from))) + 1us;
@@ -143,14 +144,22 @@ class Sender::Attempt {
     }
     const size_t room =
         surroundings_.key_bytes_max / std::max<size_t>(surroundings_.catalog.state()->publications.size(), 4);
+    const bool may_be_behind =
+        !sender_.clock_->reading().marks.restatements.losses_after(cursor_.restated).empty();
     return std::make_unique<TopicSink>(
         runtime_,
         surroundings_.connectors.open_topic(
             {connection_of(def_, surroundings_.vault), def_.options.at(kTopic), id, room}),
         TopicSink::Options{.id = id,
-                           .has_sent = checkpoint_.position().first_end != kEndOfTime ||
-                                       !sender_.clock_->reading().marks.restatements.losses.empty(),
+                           .topic = def_.options.at(kTopic),
+                           .mode = mode_of(def_),
+                           .has_sent = checkpoint_.position().first_end != kEndOfTime || may_be_behind,
+                           .may_be_behind = may_be_behind,
                            .room = {room, surroundings_.windows.spill_space()}},
+        TopicSink::Progress{
+            checkpoint_.position().topic,
+            [this] { return format_->shown(Cursor::parse(checkpoint_.position().cursor).through); },
+            [this] { return checkpoint_.save(); }},
         observer);
   }
 
@@ -351,9 +360,9 @@ void Sender::note_answer(uint64_t rows) {
 
 void Sender::note_error(const Error& error) {
   ++runtime_.metrics()["publication_errors_total"];
-  const bool is_stopped = error.is(kWouldSkip);
+  const bool is_stopped = error.is(kWouldSkip) || error.is(kUnfitTopic);
   status_.error = error.message();
-  if (is_stopped)
+  if (error.is(kWouldSkip))
     status_.error += "; to go on with later windows, use ALTER PUBLICATION ... SET (from = ...)";
   const std::string state = is_stopped ? "stopped" : "failing";
   if (std::exchange(status_.state, state) != state)

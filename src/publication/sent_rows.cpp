@@ -80,26 +80,30 @@ void Replacement::load_share() {
   });
 }
 
-bool Replacement::match(const TopicMessage& row) {
+bool Replacement::match(TopicMessage& row) {
   const auto old = unmatched_.find(row.key);
   if (old == unmatched_.end()) return true;
+  row.replaces = true;
   const bool differs = old->second != digest_of(row.value);
   unmatched_.erase(old);
   return differs;
 }
 
 Messages Replacement::filter(Messages rows) {
-  std::erase_if(rows, [this](const TopicMessage& row) {
-    if (is_in_share(row.key)) return !match(row);
-    deferred_.add(row.key, row.value);
-    return true;
-  });
+  Messages news;
+  for (TopicMessage& row : rows) {
+    if (!is_in_share(row.key)) {
+      deferred_.add(row.key, row.value);
+    } else if (match(row)) {
+      news.push_back(std::move(row));
+    }
+  }
   if (deferred_.text_bytes() - spilled_text_bytes_ >= room_.bytes) {
     if (!file_) file_ = std::make_shared<SpillFile>(room_.disk);
     deferred_.spill(file_);
     spilled_text_bytes_ = deferred_.text_bytes();
   }
-  return rows;
+  return news;
 }
 
 std::optional<Messages> Replacement::next() {
@@ -222,11 +226,16 @@ PairLog SentRows::take(Timestamp end) {
   return std::move(window.mapped());
 }
 
-void SentRows::drop_repeats(Timestamp end, Messages& messages) const {
+void SentRows::clear(TimeRange ends) {
+  for (const Timestamp end : windows_in(ends)) take(end);
+}
+
+void SentRows::drop_repeats(Timestamp end, bool is_partial, Messages& messages) const {
   boost::unordered_flat_map<std::string_view, size_t> places;
   boost::unordered_flat_map<std::string, size_t> tombstones;  // By the digests of their keys.
   for (size_t place = 0; place < messages.size(); ++place) {
     places[messages[place].key] = place;
+    messages[place].replaces = is_partial;
     if (messages[place].value.empty()) tombstones[digest_of(messages[place].key)] = place;
   }
   std::vector<std::optional<bool>> repeats(messages.size());
@@ -236,12 +245,13 @@ void SentRows::drop_repeats(Timestamp end, Messages& messages) const {
         repeats[found->second] = repeats[found->second].value_or(true);
     } else if (const auto found = places.find(key); found != places.end()) {
       repeats[found->second] = digest == digest_of(messages[found->second].value);
+      messages[found->second].replaces = !digest.empty();
     }
   };
   if (windows_.contains(end)) windows_.at(end).visit_all(compare);
   Messages news;
   for (size_t place = 0; place < messages.size(); ++place) {
-    if (!repeats[place].value_or(messages[place].value.empty() && !may_lack_some_))
+    if (!repeats[place].value_or(messages[place].value.empty() && !is_partial))
       news.push_back(std::move(messages[place]));
   }
   messages = std::move(news);

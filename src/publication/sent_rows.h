@@ -69,7 +69,7 @@ class Replacement {
   void load_share();
   bool is_in_share(std::string_view key) const;
   // Whether it differs from the old row. Either way that has not left.
-  bool match(const TopicMessage& row);
+  bool match(TopicMessage& row);
 
   Room room_;
   PairLog before_;
@@ -85,9 +85,8 @@ class Replacement {
 // Knows the messages of one range of windows. That shrinks to fit in its room, and in 64 times as much disk.
 class SentRows {
  public:
-  // It may lack some messages if Kafka has deleted any.
-  SentRows(TimeRange ends, bool may_lack_some, Room room, MemoryBudget& budget)
-      : room_(std::move(room)), known_(ends), may_lack_some_(may_lack_some), charge_(budget) {}
+  SentRows(TimeRange ends, Room room, MemoryBudget& budget)
+      : room_(std::move(room)), known_(ends), charge_(budget) {}
 
   TimeRange known() const { return known_; }
   bool knows(Timestamp end) const { return known_.contains(end); }
@@ -105,8 +104,11 @@ class SentRows {
   // The keys and digests of a known window's messages, which it forgets. note() must then be given all its
   // rows.
   PairLog take(Timestamp end);
-  // Drops those that would change nothing in a known window.
-  void drop_repeats(Timestamp end, Messages& messages) const;
+  // The windows that end in `ends` have no rows any more.
+  void clear(TimeRange ends);
+  // Drops those that would change nothing in a known window, and marks those that replace a row. If the
+  // window `is_partial`, Kafka may have deleted the message of any key that is not known.
+  void drop_repeats(Timestamp end, bool is_partial, Messages& messages) const;
 
  private:
   void add(Timestamp end, std::string_view key, std::string_view digest);
@@ -119,7 +121,6 @@ class SentRows {
   Room room_;
   size_t spill_above_ = room_.bytes;
   TimeRange known_;
-  bool may_lack_some_;
   std::map<Timestamp, PairLog> windows_;
   std::map<Timestamp, size_t> tombstone_bytes_;    // What a hash map would take for those that were recalled.
   std::vector<std::shared_ptr<SpillFile>> files_;  // Oldest first.

@@ -20,7 +20,8 @@ Schema columns() {
           {"error", kText},
           {"sent_through", {TypeId::kTimestamp}},
           {"lag", {TypeId::kInterval}},
-          {"rows_sent", {TypeId::kBigint}}};
+          {"rows_sent", {TypeId::kBigint}},
+          {"mode", kText}};
 }
 
 void append(const catalog::PublicationDef& def, const std::string& view, const SenderStatus& status,
@@ -35,6 +36,7 @@ void append(const catalog::PublicationDef& def, const std::string& view, const S
   status.sent_through ? batch[column].add<int64_t>(micros(*status.sent_through)) : batch[column].add_null();
   status.lag ? batch[column + 1].add(Interval{status.lag->count(), 0, 0}) : batch[column + 1].add_null();
   batch[column + 2].add(static_cast<int64_t>(status.rows));
+  status.mode.empty() ? batch[column + 3].add_null() : batch[column + 3].add_string(status.mode);
 }
 
 Task<Batch> describe(Rpc& rpc, query::Viewer viewer) {

@@ -2,10 +2,9 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fmt/ranges.h>
 
 #include "format/print.h"
-#include "window/definition/end_set.h"
+#include "publication/change_log.h"
 
 namespace millrace::publication {
 namespace {
@@ -16,27 +15,59 @@ constexpr size_t kBatchBytesMax = size_t{1} << 20;
 constexpr size_t kIndexBytesMin = size_t{64} << 10;
 // The index serves only readings that follow each other, since a topic may be made again.
 constexpr Duration kIndexKeptFor = 30s;
+// A topic that must be compacted is looked at this often, even if there is nothing to send.
+constexpr Duration kCheckPeriod = 5s;
+constexpr std::string_view kCompacted = "compact";  // With "compact,delete", Kafka deletes by age too.
 
 // What kOriginHeader says. `last_end` never falls along a partition, so it shows how far back to read.
 struct Origin {
   // Nothing for another's message.
   static std::optional<Origin> parse(const std::string& text, const std::string& id) {
     const std::vector<absl::string_view> words = absl::StrSplit(text, ' ');
-    int64_t end = 0;
-    int64_t last_end = 0;
-    if (words.size() != 3 || words[0] != id || !absl::SimpleAtoi(words[1], &end) ||
-        !absl::SimpleAtoi(words[2], &last_end) || !window::kUsableTime.contains(timestamp(end)))
-      return std::nullopt;
-    return Origin{timestamp(end), timestamp(last_end)};
+    std::array<int64_t, 3> times{};
+    if (words.size() < 3 || words.size() > 4 || words[0] != id) return std::nullopt;
+    for (size_t i = 1; i < words.size(); ++i) {
+      if (!absl::SimpleAtoi(words[i], &times[i - 1])) return std::nullopt;
+    }
+    if (!window::kUsableTime.contains(timestamp(times[0]))) return std::nullopt;
+    return Origin{timestamp(times[0]), timestamp(times[1]),
+                  words.size() == 4 ? std::optional(timestamp(times[2])) : std::nullopt};
   }
 
   std::string to_string(std::string_view id) const {
-    return fmt::format("{} {} {}", id, micros(end), micros(last_end));
+    const std::string text = fmt::format("{} {} {}", id, micros(end), micros(last_end));
+    return clears_before ? fmt::format("{} {}", text, micros(*clears_before)) : text;
   }
 
-  Timestamp end;       // Of the message's window.
-  Timestamp last_end;  // No message before it is of a later window.
+  Timestamp end;                           // Of the message's window.
+  Timestamp last_end;                      // No message before it is of a later window.
+  std::optional<Timestamp> clears_before;  // If given, it clears the windows that end from `end` to this.
 };
+
+// What some messages of a topic were about.
+struct Recalled {
+  std::set<Timestamp> ends;
+  window::EndSet cleared;
+};
+
+Recalled recall(SentRows& sent, std::vector<TopicReader::Stored> messages, const std::string& id,
+                bool is_log) {
+  Recalled recalled;
+  for (auto& [message, header] : messages) {
+    const std::optional<Origin> origin = Origin::parse(header, id);
+    if (!origin) continue;
+    if (origin->clears_before) {
+      sent.clear({origin->end, *origin->clears_before});
+      recalled.cleared.add({origin->end, *origin->clears_before});
+      continue;
+    }
+    recalled.ends.insert(origin->end);
+    if (!sent.knows(origin->end)) continue;
+    if (is_log) from_change(message);
+    sent.recall(origin->end, message);
+  }
+  return recalled;
+}
 
 std::vector<std::pair<std::string, std::string>> headers_of(const window::Event& event) {
   return {{"view", event.view->name},
@@ -66,35 +97,103 @@ Messages messages_of(const WindowPart& part, size_t first, size_t bytes_max) {
 
 }  // namespace
 
-TopicSink::TopicSink(Runtime& runtime, std::unique_ptr<Topic> topic, Options options, Observer& observer)
+TopicSink::TopicSink(Runtime& runtime, std::unique_ptr<Topic> topic, Options options, Progress progress,
+                     Observer& observer)
     : runtime_(runtime),
       topic_(std::move(topic)),
-      id_(std::move(options.id)),
-      has_sent_(options.has_sent),
+      options_(std::move(options)),
+      progress_(std::move(progress)),
       observer_(observer),
-      room_(std::move(options.room)),
       batch_bytes_(std::clamp(room_.bytes / 2, kBatchBytesMin, kBatchBytesMax)),
       recent_(make_known({})),
       index_(std::max(room_.bytes, kIndexBytesMin), runtime.memory()),
       committed_(runtime),
       charge_(runtime.memory()) {}
 
-TopicSink::Known TopicSink::make_known(TimeRange ends, bool may_lack_some) const {
-  return {std::make_shared<SentRows>(ends, may_lack_some, room_, runtime_.memory()), ends};
+TimeRange TopicSink::Known::partial_in(TimeRange some) const {
+  if (lost_through < some.end) some.end = lost_through + 1us;
+  if (cleared.contains(some.begin)) some.begin = cleared.stretch_around(some.begin).end;
+  return some;
+}
+
+TopicSink::Known TopicSink::make_known(TimeRange ends) const {
+  return {std::make_shared<SentRows>(ends, room_, runtime_.memory()), ends};
 }
 
 Task<std::set<Timestamp>> TopicSink::open(Timestamp through) {
   co_await topic_->fence();
-  last_end_ = through;
+  const Offsets offsets = co_await topic_->offsets();
+  co_await choose_mode(offsets, through);
+  co_await check_topic(offsets, 0);
+  mark_.note_ends(offsets);
+  last_end_ = std::max(through, mark_.last_end);
   std::set<Timestamp> later;
-  if (has_sent_) recent_ = co_await read_back({.begin = through + 1us}, &later);
-  if (!later.empty()) last_end_ = *later.rbegin();
+  if (!options_.has_sent) co_return later;
+  recent_ = co_await read_back({.begin = through + 1us}, &later);
+  // The offsets are read again, since retention may have moved during the reading.
+  if (!options_.may_be_behind && !mark_.is_cut_after(through, co_await topic_->offsets()))
+    recent_.lost_through = mark_.lost_through;
+  if (!later.empty()) last_end_ = std::max(last_end_, *later.rbegin());
   co_return later;
 }
 
+// A publication keeps its mode once it has one, whatever becomes of the topic, unless it is told to append.
+Task<> TopicSink::choose_mode(const Offsets& offsets, Timestamp through) {
+  if (mark_.topic.empty()) {
+    // One that has sent without a mark is from before there were modes.
+    const bool is_old = options_.has_sent && !options_.may_be_behind;
+    bool is_log = options_.mode == Mode::kAppend && !is_old;
+    if (options_.mode == Mode::kByTopic) is_log = co_await topic_->cleanup_policy() != kCompacted;
+    mark_ = options_.has_sent ? TopicMark::of_used(options_.topic, is_log, offsets, through)
+                              : TopicMark::of_unused(options_.topic, is_log, offsets);
+  } else if (mark_.topic != options_.topic) {
+    mark_ = TopicMark::of_unused(options_.topic, mark_.is_log, offsets);
+  }
+  if (options_.mode == Mode::kAppend && !mark_.is_log) {
+    const Timestamp last_end = mark_.last_end;
+    mark_ = TopicMark::of_unused(options_.topic, true, offsets);
+    mark_.last_end = mark_.lost_through = last_end;
+  }
+}
+
+Task<> TopicSink::check_topic(const Offsets& offsets, uint64_t written) {
+  const bool is_made_anew = mark_.is_made_anew(offsets, written);
+  std::string_view fault;
+  if (needs_compaction() && mark_.is_cut(offsets)) fault = "has been cut";
+  if (mark_.is_widened(offsets)) fault = "has been given more partitions";
+  if (is_made_anew) fault = "has been made anew";
+  if (!fault.empty() && mark_.fault.empty()) {
+    // The messages that are now aborted lengthen the topic, so the next sender might not see the fault.
+    const Timestamp last_end = mark_.last_end;
+    if (last_end == kBeginningOfTime || (is_made_anew && !needs_compaction())) {
+      mark_ = TopicMark::of_unused(options_.topic, mark_.is_log, offsets);
+      mark_.last_end = mark_.lost_through = last_end;
+    } else {
+      mark_.fault = fault;
+    }
+    co_await progress_.save();
+    if (mark_.fault.empty()) throw Error(sqlstate::kUnavailable, "topic {} {}", options_.topic, fault);
+  }
+  if (!mark_.fault.empty()) {
+    throw Error(kUnfitTopic,
+                "topic {} {}, so rows that leave could miss their tombstones; give the publication another "
+                "topic, or mode = 'append'",
+                options_.topic, mark_.fault);
+  }
+  if (!needs_compaction() || policy_checked_at_ > runtime_.now() - kCheckPeriod) co_return;
+  if (const std::optional<std::string> policy = co_await topic_->cleanup_policy();
+      policy && policy != kCompacted) {
+    throw Error(
+        kUnfitTopic,
+        "mode = 'upsert' needs a compacted topic, but {} has cleanup.policy={}; set that to compact, or "
+        "use mode = 'append'",
+        options_.topic, *policy);
+  }
+  policy_checked_at_ = runtime_.now();
+}
+
 void TopicSink::start_over(Timestamp first_end, const ViewFormat& format, uint32_t restated) {
-  disown(recent_, {.begin = first_end}, format, restated);
-  recent_.lost_through = kBeginningOfTime;
+  disown(recent_, {.begin = first_end}, format.view(), restated);
 }
 
 Task<> TopicSink::prepare(Timestamp end) {
@@ -141,22 +240,23 @@ Task<> TopicSink::add(WindowPart part) {
   }
   if (part.is_first) {
     co_await begin_window(end);
-    if (event.whole) disown(*current_, {end, end + 1us}, *part.format, event.restatement.value());
+    if (event.whole) disown(*current_, {end, end + 1us}, event.view, event.restatement.value());
     if (event.whole && end <= last_end_) co_await begin_replacement(end);
   }
   last_end_ = std::max(last_end_, end);
   for (size_t first = 0; first < part.size();) {
-    auto [count, news] = co_await offload(
-        runtime_, Priority::kRevision,
-        [part, first, end, bytes = batch_bytes_, sent = current_->rows, replacement = replacement_] {
-          Messages messages = messages_of(part, first, bytes);
-          const size_t count = messages.size();
-          // The mergers send what differs from any version that they gave out.
-          if (!part.event->whole) sent->drop_repeats(end, messages);
-          sent->note(end, messages);
-          return std::pair(count,
-                           replacement ? replacement->filter(std::move(messages)) : std::move(messages));
-        });
+    auto [count, news] =
+        co_await offload(runtime_, Priority::kRevision,
+                         [part, first, end, bytes = batch_bytes_, sent = current_->rows,
+                          is_partial = current_->is_partial(end), replacement = replacement_] {
+                           Messages messages = messages_of(part, first, bytes);
+                           const size_t count = messages.size();
+                           // The mergers send what differs from any version that they gave out.
+                           if (!part.event->whole) sent->drop_repeats(end, is_partial, messages);
+                           sent->note(end, messages);
+                           return std::pair(count, replacement ? replacement->filter(std::move(messages))
+                                                               : std::move(messages));
+                         });
     first += count;
     co_await send(event, std::move(news));
   }
@@ -185,29 +285,45 @@ Task<> TopicSink::end_replacement(const window::Event& event) {
 
 Task<> TopicSink::send(const window::Event& event, Messages messages) {
   if (messages.empty()) co_return;
+  if (mark_.is_log) std::ranges::for_each(messages, to_change);
   MessageRun run{headers_of(event), std::move(messages),
                  "the window that ends at " + format::to_rfc3339(micros(event.window.end))};
-  run.headers.emplace_back(kOriginHeader, Origin{event.window.end, last_end_}.to_string(id_));
+  run.headers.emplace_back(kOriginHeader, Origin{event.window.end, last_end_}.to_string(origin_id()));
   if (!event.missing_feeds.empty())
     run.headers.emplace_back("missing_feeds", json_array_of(event.missing_feeds));
+  queue(std::move(run));
+  if (unwritten_bytes_ >= batch_bytes_) co_await flush();
+}
+
+void TopicSink::queue(MessageRun run) {
+  // Kafka keeps no order between partitions, and a clear must come after the rows that it removes.
+  if (mark_.is_log) run.partition = 0;
   for (const TopicMessage& message : run.messages)
     unwritten_bytes_ += message.key.size() + message.value.size();
   uncommitted_ += run.messages.size();
   unwritten_.push_back(std::move(run));
-  if (unwritten_bytes_ >= batch_bytes_) co_await flush();
 }
 
-// A row whose message Kafka has deleted can get no tombstone, since nobody knows its key. So consumers are
-// told to drop all such rows of these windows. Those that the view still has are sent again.
-void TopicSink::disown(const Known& known, TimeRange ends, const ViewFormat& format, uint32_t restatement) {
-  if (ends.begin > known.lost_through) return;
-  MessageRun& run = unwritten_.emplace_back(
-      headers_of({.view = format.view(), .restatement = restatement, .status = window::Status::kRestated}));
-  run.headers.emplace_back("clear", fmt::format(R"({{{},"offsets":[{}]}})", ViewFormat::around(ends),
-                                                fmt::join(known.first_offsets, ",")));
-  run.messages.push_back({format.key_of_no_row(std::max(ends.begin, Timestamp()) + 1us)});
-  run.subject = "a tombstone";
-  ++uncommitted_;
+// Takes back those of these windows whose keys are not all known. Any rows that they still have must follow.
+void TopicSink::disown(Known& known, TimeRange ends, const window::ViewPtr& view, uint32_t restatement) {
+  ends = known.partial_in(window::intersection(ends, {.begin = window::kUsableTime.begin}));
+  if (window::is_empty(ends)) return;
+  if (!mark_.is_log) {
+    throw Error(
+        kWouldSkip,
+        "Kafka has deleted messages of the windows {}, so rows that leave them can get no tombstones, "
+        "unless the publication is given mode = 'append'",
+        window::kUsableTime.contains(known.lost_through)
+            ? "through " + format::to_rfc3339(micros(known.lost_through))
+            : "that were sent");
+  }
+  MessageRun run{headers_of({.view = view, .restatement = restatement, .status = window::Status::kRestated}),
+                 {clearing(ends)},
+                 "a clear"};
+  run.headers.emplace_back(kOriginHeader, Origin{ends.begin, last_end_, ends.end}.to_string(origin_id()));
+  queue(std::move(run));
+  known.rows->clear(ends);
+  known.cleared.add(ends);
 }
 
 Task<> TopicSink::flush() {
@@ -218,8 +334,17 @@ Task<> TopicSink::flush() {
 }
 
 Task<> TopicSink::commit() {
+  co_await flush();
+  const bool is_check_due = std::exchange(has_unchecked_reading_, false) ||
+                            (needs_compaction() && policy_checked_at_ <= runtime_.now() - kCheckPeriod);
+  Offsets offsets;
+  if (uncommitted_ > 0 || is_check_due) {
+    offsets = co_await topic_->offsets();
+    co_await check_topic(offsets, uncommitted_);
+  }
   if (uncommitted_ > 0) {
-    co_await flush();
+    mark_.note_written(offsets, last_end_, progress_.through());
+    co_await progress_.save();
     co_await topic_->commit();
     observer_.note_answer(std::exchange(uncommitted_, 0));
   }
@@ -231,9 +356,13 @@ Task<std::set<Timestamp>> TopicSink::clear(TimeRange ends, const window::Event& 
   std::set<Timestamp> found;
   for (; ends.begin < std::min(ends.end, last_end_ + 1us); ends.begin = current_->ends.end) {
     co_await begin_window(ends.begin);
-    if (ends.begin <= current_->lost_through)
-      disown(*current_, window::intersection(ends, current_->ends), ViewFormat(next.view),
-             next.restatement.value());
+    if (const TimeRange known = window::intersection(ends, current_->ends);
+        !window::is_empty(current_->partial_in(known))) {
+      disown(*current_, known, next.view, next.restatement.value());
+      // No reading of those windows may miss it.
+      prepared_ = {};
+      co_await commit();
+    }
     found.merge(co_await offload(runtime_, Priority::kRevision,
                                  [sent = current_->rows, ends] { return sent->windows_in(ends); }));
   }
@@ -247,17 +376,18 @@ void TopicSink::forget() {
 
 Task<TopicSink::Known> TopicSink::read_back(TimeRange ends, std::set<Timestamp>* found) {
   const std::unique_ptr<TopicReader> reader = co_await topic_->open_reader();
-  const std::vector<TopicReader::Offsets> partitions = co_await reader->offsets();
-  const bool is_cut =
-      std::ranges::any_of(partitions, [](TopicReader::Offsets each) { return each.first > 0; });
-  const std::shared_ptr<SentRows> sent = make_known(ends, is_cut).rows;
-  Known known{sent};
+  Offsets partitions = co_await topic_->offsets();
+  partitions.resize(std::min(partitions.size(), mark_.partitions.size()));
+  Known known = make_known(ends);
+  known.lost_through = mark_.lost_through;
+  const std::shared_ptr<SentRows> sent = known.rows;
+  const std::vector<TopicMark::Partition> marks = mark_.partitions;
   if (runtime_.now() - read_back_at_ > kIndexKeptFor) index_.clear();
   for (int32_t partition = 0; partition < std::ssize(partitions); ++partition) {
     TopicReader::Offsets left = partitions[partition];
-    known.first_offsets.push_back(left.first);
+    // If it has been cut, the first message that is left shows which windows those before it can be of.
     std::optional<Timestamp> lost_through;
-    if (left.first == 0) lost_through = kBeginningOfTime;
+    if (left.first <= marks[partition].begin) lost_through = kBeginningOfTime;
     for (left.first = co_await find_start(*reader, partition, left, ends.begin); left.first < left.end;) {
       if (lost_through) left.first = index_.next_wanted(partition, left.first, sent->known());
       if (left.first >= left.end) break;
@@ -266,28 +396,25 @@ Task<TopicSink::Known> TopicSink::read_back(TimeRange ends, std::set<Timestamp>*
       runtime_.metrics()["publication_read_back_messages_total"] += std::ssize(fetched.messages);
       const TopicReader::Offsets stretch{std::exchange(left.first, fetched.next), fetched.next};
       for (size_t i = 0; i < fetched.messages.size() && !lost_through; ++i) {
-        if (const auto origin = Origin::parse(fetched.messages[i].origin, id_))
+        if (const auto origin = Origin::parse(fetched.messages[i].origin, origin_id()))
           lost_through = origin->last_end;
       }
-      const std::set<Timestamp> seen = co_await offload(
-          runtime_, Priority::kRevision, [sent, id = id_, ends, messages = std::move(fetched.messages)] {
-            std::set<Timestamp> seen;
-            for (const auto& [message, header] : messages) {
-              const std::optional<Origin> origin = Origin::parse(header, id);
-              if (!origin) continue;
-              if (ends.contains(origin->end)) sent->recall(origin->end, message);
-              seen.insert(origin->end);
-            }
-            return seen;
+      const auto [seen, cleared] = co_await offload(
+          runtime_, Priority::kRevision,
+          [sent, id = origin_id(), is_log = mark_.is_log, messages = std::move(fetched.messages)] mutable {
+            return recall(*sent, std::move(messages), id, is_log);
           });
-      index_.note(partition, stretch, seen);
+      known.cleared.merge(cleared);
+      if (cleared.empty()) index_.note(partition, stretch, seen);
       if (found != nullptr) found->insert(seen.lower_bound(ends.begin), seen.lower_bound(ends.end));
     }
-    known.lost_through = std::max(known.lost_through, lost_through.value_or(kEndOfTime));
+    const Timestamp last_end = options_.may_be_behind ? kEndOfTime : marks[partition].last_end;
+    known.lost_through = std::max(known.lost_through, std::min(lost_through.value_or(last_end), last_end));
   }
   co_await offload(runtime_, Priority::kRevision, [sent] { sent->end_recall(); });
   known.ends = sent->known();
   read_back_at_ = runtime_.now();
+  has_unchecked_reading_ = true;
   if (known.ends == ends) index_.clear();  // No reading need follow.
   co_return known;
 }
@@ -300,7 +427,7 @@ Task<int64_t> TopicSink::find_start(TopicReader& reader, int32_t partition, Topi
     const TopicReader::Fetched fetched =
         co_await reader.read(partition, {offsets.end - back, offsets.end - back + first_step});
     const auto is_before = [&](const TopicReader::Stored& stored) {
-      const std::optional<Origin> origin = Origin::parse(stored.origin, id_);
+      const std::optional<Origin> origin = Origin::parse(stored.origin, origin_id());
       return origin && origin->last_end < end;
     };
     if (std::ranges::any_of(fetched.messages, is_before)) co_return offsets.end - back;

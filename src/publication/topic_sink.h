@@ -1,23 +1,39 @@
 // Writes windows to a Kafka topic, a message for each row, and each row once.
 #pragma once
 
+#include "publication/options.h"
 #include "publication/sent_rows.h"
 #include "publication/sink.h"
 #include "publication/topic_index.h"
+#include "publication/topic_mark.h"
+#include "window/definition/end_set.h"
 
 namespace millrace::publication {
 
 // The topic itself is the record of what has been sent. Each change of a window is compared with it, from
 // memory or by reading it back. So a sender may start from a cursor that is behind the topic.
+// If a window comes whole and Kafka has deleted some of its messages, nobody knows which keys have left. A
+// log then says to clear the window, and any other publication stops.
 class TopicSink final : public Sink {
  public:
   struct Options {
     std::string id;  // Of the publication, unique among all clusters.
-    bool has_sent;   // Whether any sender may have written to the topic.
+    std::string topic;
+    Mode mode;
+    bool has_sent;       // Whether any sender may have written to the topic.
+    bool may_be_behind;  // Whether a loss may have taken the position back.
     Room room;
   };
 
-  TopicSink(Runtime& runtime, std::unique_ptr<Topic> topic, Options options, Observer& observer);
+  // The publication's position.
+  struct Progress {
+    TopicMark& mark;
+    std::function<Timestamp()> through;  // Of the cursor that would be saved now.
+    std::function<Task<>()> save;
+  };
+
+  TopicSink(Runtime& runtime, std::unique_ptr<Topic> topic, Options options, Progress progress,
+            Observer& observer);
 
   Task<std::set<Timestamp>> open(Timestamp through) override;
   void start_over(Timestamp first_end, const ViewFormat& format, uint32_t restated) override;
@@ -28,21 +44,32 @@ class TopicSink final : public Sink {
   void forget() override;
 
  private:
+  using Offsets = std::vector<TopicReader::Offsets>;
+
   struct Known {
+    // The first stretch of `some` whose windows may have rows that are not known.
+    TimeRange partial_in(TimeRange some) const;
+    bool is_partial(Timestamp end) const { return end <= lost_through && !cleared.contains(end); }
+
     std::shared_ptr<SentRows> rows;
-    TimeRange ends{kEndOfTime, kEndOfTime};  // Theirs, for the event loop to read.
-    // Kafka may have deleted messages of those that end by this, when its partitions began at these offsets.
-    Timestamp lost_through = kBeginningOfTime;
-    std::vector<int64_t> first_offsets;
+    TimeRange ends{kEndOfTime, kEndOfTime};     // Theirs, for the event loop to read.
+    Timestamp lost_through = kBeginningOfTime;  // Kafka may have deleted messages of those that end by this.
+    window::EndSet cleared;                     // Of these, it has all since they were last cleared.
   };
 
-  Known make_known(TimeRange ends, bool may_lack_some = false) const;
+  bool needs_compaction() const { return !mark_.is_log && options_.mode != Mode::kUnstated; }
+  std::string origin_id() const { return mark_.is_log ? options_.id + "-log" : options_.id; }
+  Task<> choose_mode(const Offsets& offsets, Timestamp through);
+  // Throws unless the topic is still the one that has what was sent, with `written` more messages.
+  Task<> check_topic(const Offsets& offsets, uint64_t written);
+  Known make_known(TimeRange ends) const;
   // Points `current_` at what the topic has of that window.
   Task<> begin_window(Timestamp end);
   Task<> begin_replacement(Timestamp end);
   Task<> end_replacement(const window::Event& event);
   Task<> send(const window::Event& event, Messages messages);
-  void disown(const Known& known, TimeRange ends, const ViewFormat& format, uint32_t restatement);
+  void queue(MessageRun run);
+  void disown(Known& known, TimeRange ends, const window::ViewPtr& view, uint32_t restatement);
   Task<> flush();
   // The result knows at least the first of `ends`. If given, `found` gets all of them that have messages.
   Task<Known> read_back(TimeRange ends, std::set<Timestamp>* found = nullptr);
@@ -51,10 +78,11 @@ class TopicSink final : public Sink {
 
   Runtime& runtime_;
   std::unique_ptr<Topic> topic_;
-  std::string id_;
-  bool has_sent_;
+  Options options_;
+  Progress progress_;
+  TopicMark& mark_ = progress_.mark;
   Observer& observer_;
-  Room room_;
+  const Room& room_ = options_.room;
   size_t batch_bytes_;
   Known recent_;    // The latest windows, and those to come.
   Known older_;     // Some before those.
@@ -64,6 +92,8 @@ class TopicSink final : public Sink {
   Instant read_back_at_;                      // When the last reading ended.
   std::shared_ptr<Replacement> replacement_;  // While a window comes whole.
   Timestamp last_end_;                        // The topic has no message of a later window.
+  std::optional<Instant> policy_checked_at_;
+  bool has_unchecked_reading_ = false;  // It may have been of a topic that was made anew.
   std::vector<MessageRun> unwritten_;
   size_t unwritten_bytes_ = 0;
   uint64_t uncommitted_ = 0;

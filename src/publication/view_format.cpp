@@ -50,18 +50,6 @@ void ViewFormat::write_key(Buffer& out, std::string_view bounds, const Batch& ro
   out.put('}');
 }
 
-std::string ViewFormat::key_of_no_row(Timestamp time) const {
-  Buffer group;
-  for (const KeyPart& part : key_) {
-    const Type type = view_->columns[part.column].type;
-    Column zero = Column::all_null(type, 1);
-    zero.nulls = {};
-    group.append(part.prefix);
-    type == expr::kNumeric || type == expr::kJsonb ? group.put('0') : part.writer.write(group, zero, 0);
-  }
-  return fmt::format("{{{}{}}}", bounds_of({time, time}), group.view());
-}
-
 std::string json_array_of(std::span<const std::string> texts) {
   return fmt::format("[{}]", fmt::join(std::views::transform(texts, format::to_json_string), ","));
 }

@@ -23,8 +23,6 @@ class ViewFormat {
   void write_row(Buffer& out, const Batch& rows, size_t row) const { rows_.write_row(out, rows, row); }
   // A JSON object of `bounds` and the row's group. One group always has the same text.
   void write_key(Buffer& out, std::string_view bounds, const Batch& rows, size_t row) const;
-  // It has the form of any other, with values of the same types, but its window has no length.
-  std::string key_of_no_row(Timestamp time) const;
   // Whether 0.5.0 gave some groups other keys, which were ambiguous.
   bool has_former_keys() const { return has_renamed_key_ || rows_.has_jsonb_key(); }
 

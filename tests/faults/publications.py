@@ -21,6 +21,8 @@ from .history import Delivery, GridFollower, Publication
 from .readers import row_of
 from .schema import SLIDING, TOP_METERS
 
+POLICIES = ["compact", "delete"]
+
 
 class Publisher(Actor):
     def __init__(self, run: Run, name: str) -> None:
@@ -33,11 +35,12 @@ class Publisher(Actor):
         with closing(TransactionalBroker(self.on_commit)) as broker, closing(Receiver(self.on_post)) as hook:
             kafka = f"connector = 'kafka', connection = 'bootstrap.servers={broker.address}'"
             webhook = f"connector = 'webhook', url = '{hook.url}'"
-            for view in SLIDING, TOP_METERS:
-                broker.create_topic(view.name, 2)
+            # A publication's mode follows its topic, so every run has both.
+            for view, policy in zip([SLIDING, TOP_METERS], self.random.sample(POLICIES, 2)):
+                broker.create_topic(view.name, 2, policy)
                 self.create(view.name, view.name, f"{kafka}, topic = '{view.name}'", exactly_once=True)
             self.create("hook", TOP_METERS.name, webhook, exactly_once=False)
-            broker.create_topic("meter_hours", 2)
+            broker.create_topic("meter_hours", 2, self.random.choice(POLICIES))
             self.create_for_grid("meter_hours", f"{kafka}, topic = 'meter_hours'")
             for name in "district_days", "priced":
                 self.create_for_grid(name, webhook)
@@ -71,8 +74,9 @@ class Publisher(Actor):
 
     def on_commit(self, messages: list[Message]) -> None:
         for message in messages:
-            key = json.loads(message.key)
-            rows = [] if message.value is None else [json.loads(message.value)]
+            key, value = json.loads(message.key), json.loads(message.value or "{}")
+            row = value.get("row") if "op" in value else value
+            rows = [row] if row else []
             self.record(message.topic, key["window_end"], False, rows, [] if rows else [key])
 
     def on_post(self, post: Post) -> int:

@@ -43,6 +43,23 @@ def copy_at(receiver: Receiver) -> Rows:
     return reduce(with_message, messages_in(list(receiver.posts)), {})
 
 
+def copy_of(messages: Iterable[Message]) -> Rows:
+    """What a consumer has of a topic in either mode."""
+    rows: Rows = {}
+    for message in messages:
+        key, value = json.loads(message.key), json.loads(message.value or "{}")
+        if value.get("op") == "clear":
+            rows = {place: kw for place, kw in rows.items() if not clears(value, place[0])}
+            continue
+        place, row = (key["window_end"], key["meter"]), value.get("row") if "op" in value else value
+        assert value.get("op") != "add" or place not in rows, f"{value} came twice"
+        if row:
+            rows[place] = row["kw"]
+        else:
+            rows.pop(place, None)
+    return rows
+
+
 class Alarms(Meters):
     """Its view has the meters whose load is 10 or more. The publication has the table's name."""
 
@@ -102,15 +119,7 @@ class Destinations:
 
     def in_topic(self) -> Rows:
         """What a consumer has if it has missed nothing, and does as the manual says."""
-        latest: dict[bytes, Message] = {}
-        for message in list(self.broker.delivered):
-            latest[message.key] = message
-            if clear := json.loads(message.headers.get("clear", "null")):
-                latest = {key: had for key, had in latest.items()
-                          if had.offset >= clear["offsets"][had.partition]
-                          or not clears(clear, json.loads(key)["window_end"])}
-        rows = (json.loads(message.value) for message in latest.values() if message.value)
-        return {(row["window_end"], row["meter"]): row["kw"] for row in rows}
+        return copy_of(list(self.broker.delivered))
 
     def await_rows(self, rows: Rows) -> None:
         try:

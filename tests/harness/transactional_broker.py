@@ -6,14 +6,15 @@ It follows KIP-98: markers in the log, a last stable offset, and the aborted tra
 
 import struct
 import threading
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-from harness.changing_broker import (FETCH, LIST_OFFSETS, PRODUCE, ChangingBroker, Request, array, text,
-                                     varint)
+from harness.changing_broker import (FETCH, LIST_OFFSETS, OUT_OF_RANGE, PRODUCE, ChangingBroker, Request,
+                                     array, text, varint)
 from harness.checksum import crc32c
 
-FIND_COORDINATOR, INIT_PRODUCER, ADD_PARTITIONS, END_TRANSACTION = 10, 22, 24, 26
+FIND_COORDINATOR, INIT_PRODUCER, ADD_PARTITIONS, END_TRANSACTION, DESCRIBE_CONFIGS = 10, 22, 24, 26, 32
 FENCED, INVALID_STATE, CONCURRENT_TRANSACTIONS = 47, 48, 51
 NOT_THROTTLED = struct.pack(">i", 0)
 Partition = tuple[str, int]
@@ -31,6 +32,7 @@ class Message:
 
 @dataclass
 class Log:
+    first: int = 0
     end: int = 0
     batches: list[tuple[int, bytes]] = field(default_factory=list)  # With the offset after each.
     aborted: list[tuple[int, int, int]] = field(default_factory=list)  # Producer, first offset and marker's.
@@ -79,7 +81,9 @@ class TransactionalBroker(ChangingBroker):
         self.on_commit = on_commit
         self.delivered: list[Message] = []  # Those that are committed.
         self.written = 0                    # Messages, with those that are not.
+        self.policies: dict[str, str] = {}  # By topic: its cleanup.policy, which is only reported.
         self.fenced = 0                     # Requests of producers that had been replaced.
+        self.batches_per_fetch: int | None = None
         # Called before a commit is made, and after. They may wait, or raise ConnectionError.
         self.before_commit: Callable[[], object] = lambda: None
         self.after_commit: Callable[[], object] = lambda: None
@@ -90,11 +94,38 @@ class TransactionalBroker(ChangingBroker):
             PRODUCE: (3, self._produce), FETCH: (4, self._fetch), LIST_OFFSETS: (2, self._list_offsets),
             FIND_COORDINATOR: (1, lambda _: NOT_THROTTLED + b"\0\0" + text("") + self.itself()),
             INIT_PRODUCER: (0, self._init_producer), ADD_PARTITIONS: (0, self._add_partitions),
-            END_TRANSACTION: (0, self._end_transaction)}
+            END_TRANSACTION: (0, self._end_transaction), DESCRIBE_CONFIGS: (0, self._describe_configs)}
 
-    def create_topic(self, topic: str, partitions: int) -> None:
-        self._logs |= {(topic, number): Log() for number in range(partitions)}
-        self.topics[topic] = [[] for _ in range(partitions)]
+    def create_topic(self, topic: str, partitions: int, policy: str = "compact") -> None:
+        """It takes the place of any that has the name."""
+        with self._changed:
+            self._logs |= {(topic, number): Log() for number in range(partitions)}
+            self.topics[topic] = [[] for _ in range(partitions)]
+            self.policies[topic] = policy
+
+    def add_partition(self, topic: str) -> None:
+        with self._changed:
+            self._logs[topic, len(self.topics[topic])] = Log()
+            self.topics[topic].append([])
+
+    def cut(self, topic: str, before: int | None = None) -> None:
+        """Deletes each partition's messages before that offset, or all that no open transaction holds."""
+        with self._changed:
+            for number in range(len(self.topics[topic])):
+                self._logs[topic, number].first = before or self._stable_end((topic, number))
+
+    def count_batches(self) -> int:
+        return sum(len(log.batches) for log in self._logs.values())
+
+    def _describe_configs(self, request: Request) -> bytes:
+        def answer() -> bytes:
+            kind, topic = request.read(1), request.text()
+            for _ in request.count():
+                request.text()
+            entry = text("cleanup.policy") + text(self.policies[topic]) + bytes(3)
+            return struct.pack(">hh", 0, -1) + kind + text(topic) + array([entry])
+
+        return NOT_THROTTLED + array(answer() for _ in request.count())
 
     def _append(self, partition: Partition, batch: bytes) -> int:
         log = self._logs[partition]
@@ -172,23 +203,27 @@ class TransactionalBroker(ChangingBroker):
     def _fetch(self, request: Request) -> bytes:
         def answer(topic: str, number: int) -> bytes:
             log, (offset, bytes_max) = self._logs[topic, number], request.numbers("qi")
+            if offset < log.first:
+                return struct.pack(">hqqii", OUT_OF_RANGE, -1, -1, 0, 0)
             self._changed.wait_for(lambda: offset < self._stable_end((topic, number)), wait_millis / 1000)
             stable, data = self._stable_end((topic, number)), b""
-            for end, batch in log.batches:
-                if offset < end <= (stable if committed_only else log.end) and len(data) < bytes_max:
+            for end, batch in [each for each in log.batches if offset < each[0]][:self.batches_per_fetch]:
+                if end <= (stable if committed_only else log.end) and len(data) < bytes_max:
                     data += batch
+            self.bytes_served += len(data)
             aborted = array(struct.pack(">qq", producer, first)
                             for producer, first, last in log.aborted if last >= offset and committed_only)
             return struct.pack(">hqq", 0, log.end, stable) + aborted + struct.pack(">i", len(data)) + data
 
         _, wait_millis, _, _, committed_only = request.numbers("iiiib")
+        time.sleep(self.seconds_per_answer)
         with self._changed:
             return NOT_THROTTLED + request.by_partition(answer)
 
     def _list_offsets(self, request: Request) -> bytes:
         def answer(topic: str, number: int) -> bytes:
             end = self._stable_end((topic, number)) if committed_only else self._logs[topic, number].end
-            first = self.first.get(topic, 0)
+            first = self._logs[topic, number].first
             return struct.pack(">hqq", 0, -1, end if request.numbers("q") == (-1,) else first)
 
         committed_only = request.numbers("ib")[1]

@@ -61,6 +61,7 @@ class Published(Alarms):
         """What the messages leave. Each must change something."""
         rows: Rows = {}
         for key, value, _ in self.messages():
+            value = value.get("row") if value and "op" in value else value
             place = key["window_end"], key["meter"]
             if value is None:
                 del rows[place]
@@ -78,7 +79,7 @@ def test_rows_their_changes_and_tombstones(shared_cluster: Cluster,
                                            kind: Callable[[], Broker | TransactionalBroker]) -> None:
     with closing(kind()) as broker:
         alarms = Published(shared_cluster[0], broker)
-        alarms.start()
+        alarms.start(", mode = 'upsert'")   # librdkafka's mock cannot tell whether a topic is compacted.
         alarms.close_window(10, {1: 10, 2: 1})
         [(key, value, headers)] = eventually(alarms.messages)
         assert key == {"window_start": at(0), "window_end": at(10), "meter": 1}
@@ -102,11 +103,12 @@ def test_rows_their_changes_and_tombstones(shared_cluster: Cluster,
         alarms.node.sql(f"DROP PUBLICATION {alarms.table}")
 
 
+@pytest.mark.parametrize("mode", ["upsert", "append"])
 @pytest.mark.parametrize("moment", ["before_commit", "after_commit"])
 def test_a_sender_that_stalls_in_a_commit_is_replaced_and_no_row_comes_twice(
-        cluster: Cluster, broker: TransactionalBroker, moment: str) -> None:
+        cluster: Cluster, broker: TransactionalBroker, moment: str, mode: str) -> None:
     alarms = Published(cluster[0], broker)
-    alarms.start()
+    alarms.start(f", mode = {mode}")
     alarms.close_window(10, {1: 10, 2: 10})
     alarms.await_copy(2)
     reached, released = threading.Event(), threading.Event()

@@ -47,7 +47,8 @@ RARE_PATHS = """
     nodes_removed returns_to_an_old_machine writes_by_an_old_catalog
     deposed_leaders_with_a_forgetful_follower window_saved_reads_total saved_by_a_longer_retention
     losses_accepted records_given_up recoveries_disturbed nodes_rejoined
-    bulk_loads_of_history changed_rows_sent tombstones_published batches_repeated
+    bulk_loads_of_history changed_rows_sent tombstones_published removals_logged clears_logged
+    batches_repeated
     query_portions_delegated_total query_portions_taken_back_total query_summaries_scanned_total
     versions_corrected versions_erased edits_applied meters_erased meters_erased_before_a_time
     erasures_refused changes_behind_saved_windows views_replaced latenesses_changed retentions_changed

@@ -14,6 +14,7 @@ using RowsByKey = std::map<std::string, std::string>;
 // Each message must change something.
 void deliver(const Messages& messages, RowsByKey& rows, Messages& topic) {
   for (const TopicMessage& message : messages) {
+    if (!message.value.empty()) EXPECT_EQ(message.replaces, rows.contains(message.key)) << message.key;
     EXPECT_NE(std::exchange(rows[message.key], message.value), message.value) << message.key;
     if (message.value.empty()) rows.erase(message.key);
     topic.push_back(message);
@@ -31,7 +32,7 @@ TEST(Replacement, SendsJustTheDifferenceInAnyRoom) {
     Messages topic;
     RowsByKey delivered;
     for (int version = 0; version < 5; ++version) {
-      SentRows sent({.begin = timestamp(1)}, true, room, runtime.memory());
+      SentRows sent({.begin = timestamp(1)}, room, runtime.memory());
       for (const TopicMessage& message : topic) {
         sent.recall(timestamp(2), {message.key, "of another window"});
         sent.recall(timestamp(1), message);
@@ -40,7 +41,7 @@ TEST(Replacement, SendsJustTheDifferenceInAnyRoom) {
       EXPECT_LE(runtime.memory().used_bytes(), 4 * bytes);
       for (const TopicMessage& message : topic) {
         Messages tombstone{{message.key}};
-        sent.drop_repeats(timestamp(1), tombstone);
+        sent.drop_repeats(timestamp(1), true, tombstone);
         EXPECT_EQ(tombstone.size(), delivered.count(message.key));
       }
       PairLog remembered = sent.take(timestamp(1));

@@ -16,6 +16,7 @@ struct FullTopic final : Topic, TopicReader, Sink::Observer {
   Task<> write(std::vector<MessageRun> /*runs*/) override { co_return; }
   Task<> commit() override { co_return; }
   Task<std::unique_ptr<TopicReader>> open_reader() override { co_return std::make_unique<FullTopic>(); }
+  Task<std::optional<std::string>> cleanup_policy() override { co_return "compact"; }
   Task<std::vector<Offsets>> offsets() override { co_return std::vector{Offsets{0, kWindows * kRows}}; }
   Task<Fetched> read(int32_t /*partition*/, Offsets offsets) override {
     Fetched fetched{.next = offsets.first};
@@ -36,13 +37,33 @@ TEST(TopicSink, ALongRestatementReadsTheTopicOnlyAFewTimes) {
   Runtime& runtime = machine.runtime();
   const Room room{100, std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics())};
   FullTopic observer;
-  TopicSink sink(runtime, std::make_unique<FullTopic>(), {"p", true, room}, observer);
+  TopicMark mark;
+  TopicSink sink(runtime, std::make_unique<FullTopic>(), {"p", "t", Mode::kUpsert, true, false, room}, {mark},
+                 observer);
   world.run(sink.open(timestamp(kWindows)));
   for (int64_t end = 1; end <= kWindows; ++end) {
     const TimeRange ends{timestamp(end), timestamp(end + 1)};
     ASSERT_EQ(world.run(sink.clear(ends, {})), std::set{timestamp(end)});
   }
   EXPECT_LT(runtime.metrics()["publication_read_back_messages_total"], 4 * kWindows * kRows);
+}
+
+TEST(TopicMark, KnowsANewTopicThatHasOutgrownTheOld) {
+  using Offsets = std::vector<TopicReader::Offsets>;
+  TopicMark mark = TopicMark::of_unused("t", false, Offsets{{0, 0}, {0, 0}});
+  mark.note_written(Offsets{{0, 2}, {0, 1}}, timestamp(10), kBeginningOfTime);
+  EXPECT_FALSE(mark.is_made_anew(Offsets{{0, 8}, {0, 7}}, 10));
+  EXPECT_TRUE(mark.is_made_anew(Offsets{{0, 5}, {0, 5}}, 10));
+}
+
+TEST(TopicMark, DoubtsAWindowOnlyIfItsOwnMessagesAreCut) {
+  using Offsets = std::vector<TopicReader::Offsets>;
+  TopicMark mark = TopicMark::of_unused("t", false, Offsets{{0, 0}, {0, 0}});
+  mark.note_written(Offsets{{0, 2}, {0, 1}}, timestamp(10), kBeginningOfTime);
+  mark.note_written(Offsets{{3, 4}, {2, 2}}, timestamp(20), timestamp(10));
+  EXPECT_FALSE(mark.is_cut_after(timestamp(10), Offsets{{3, 5}, {2, 2}}));
+  EXPECT_TRUE(mark.is_cut_after(timestamp(10), Offsets{{4, 5}, {2, 2}}));
+  EXPECT_FALSE(mark.is_cut_after(timestamp(20), Offsets{{5, 5}, {2, 2}}));
 }
 
 }  // namespace

@@ -47,6 +47,8 @@ constexpr Former kFormer[] = {
     {5, "pg_catalog.pg_type",
      "oid typname typlen typarray typnamespace typtype typnotnull typtypmod typbasetype typcollation typelem "
      "typrelid typdelim"},
+    {7, "millrace.publications",
+     "publication view_name connector destination topic node state error sent_through lag rows_sent"},
 };
 
 }  // namespace
