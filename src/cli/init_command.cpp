@@ -45,7 +45,15 @@ int init(const Options& options) {
   // A cluster without a secret may be given one later.
   const std::string salt = server::random_bytes(32);
   std::optional<Authority> authority;
-  if (!options.secret_file.empty()) authority.emplace(read_cluster_secret(options.secret_file), salt);
+  const std::string secret = options.secret_file.empty() ? "" : read_cluster_secret(options.secret_file);
+  if (!options.secret_file.empty()) authority.emplace(secret, salt);
+  const auto refuse_chosen_secret = [&] {
+    if (!authority || kind_of_secret(secret) != node::SecretKind::kChosen) return;
+    throw Error(sqlstate::kInvalidParameter,
+                "a new cluster needs a secret that cannot be guessed; make one with `millrace secret`");
+  };
+  // With --if-empty, it may only be fetching the certificate of a cluster that still has such a secret.
+  if (!options.if_empty) refuse_chosen_secret();
   SystemRuntime runtime({.network = {.tls = authority ? authority->node_context() : nullptr,
                                      .credentials = {"admin", password.value_or("")}}});
   Rpc rpc(runtime);
@@ -58,6 +66,7 @@ int init(const Options& options) {
   bool has_told = false;
   // From here on the cluster may come to exist even if this command fails, so these must be out.
   founding.on_committing = [&] {
+    refuse_chosen_secret();
     if (authority) write_certificate(*authority, options.ca_file);
     has_told = password && options.admin_password_file.empty();
     if (has_told) fmt::print("Password of user admin: {}\n", *password);

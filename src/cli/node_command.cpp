@@ -7,6 +7,7 @@
 
 #include "backup/node/status.h"
 #include "backup/store/system_stores.h"
+#include "base/finalized.h"
 #include "catalog/replication/rejoin.h"
 #include "cli/allocator.h"
 #include "cli/certificate.h"
@@ -46,6 +47,7 @@ struct Options {
   int64_t replace_after_seconds = 300;
   int64_t scrub_every_seconds = lsm::Tuning().scrub_every / 1s;
   std::string secret_file;
+  std::string old_secret_file;
   std::string certificate_file;
   std::string key_file;
   std::string config_file;
@@ -73,6 +75,8 @@ void check(const Options& options) {
     refuse("--memory must be 128MiB or more");
   if (options.certificate_file.empty() != options.key_file.empty())
     refuse("--tls-cert and --tls-key go together");
+  if (!options.old_secret_file.empty() && options.secret_file.empty())
+    refuse("--old-secret-file needs --secret-file");
   for (const Address& address : {options.listen, options.sql, options.http}) {
     if (options.secret_file.empty() && !resolve_address(address).address().is_loopback()) {
       refuse(address + " can be reached from other machines, so the node needs --secret-file");
@@ -109,15 +113,26 @@ size_t threads_for(const Options& options) {
 [[noreturn]] void run_node(const Options& options) {
   check(options);
   std::optional<Authority> authority;
+  std::optional<Authority> old_authority;
   std::optional<Vault> vault;
+  node::InspectSecret::Reply secret_held;
+  TlsContext links;
   if (!options.secret_file.empty()) {
     const std::string secret = read_cluster_secret(options.secret_file);
-    authority.emplace(secret, server::random_bytes(32));  // Until the catalog gives the real salt.
-    vault.emplace(secret);
+    std::optional<std::string> old_secret;
+    if (!options.old_secret_file.empty()) old_secret = read_cluster_secret(options.old_secret_file);
+    const std::string salt = server::random_bytes(32);  // Until the catalog gives the real one.
+    authority.emplace(secret, salt);
+    if (old_secret) old_authority.emplace(*old_secret, salt);
+    vault.emplace(secret, old_secret);
+    secret_held = {kind_of_secret(secret), authority->fingerprint(), old_secret.has_value()};
+    links = old_authority ? authority->node_context(*old_authority) : authority->node_context();
   }
-  const TlsContext links = authority ? authority->node_context() : nullptr;
   SystemRuntime runtime({.data_directory = options.data,
-                         .network = {options.listen, options.advertise, links},
+                         .network = {.listen = options.listen,
+                                     .advertise = options.advertise,
+                                     .tls = links,
+                                     .old_tls = old_authority ? old_authority->node_context() : nullptr},
                          .threads = threads_for(options),
                          .memory_bytes = options.memory_bytes,
                          .after_work = tend_worker,
@@ -136,6 +151,8 @@ size_t threads_for(const Options& options) {
   settings.scrub_every(std::chrono::seconds(options.scrub_every_seconds));
   backup::SystemStores stores(runtime);
   node::Node node(runtime, settings, std::bind_front(&backup::SystemStores::open, &stores));
+  node::SecretKeeper secret_keeper(node, secret_held,
+                                   [&](const catalog::State& state) { return renewal_of(state, *vault); });
   backup::StatusBoard backups(node.rpc);
   node.queries.add_table(
       {"millrace", "backups", backup::StatusBoard::columns(),
@@ -176,7 +193,15 @@ size_t threads_for(const Options& options) {
   tasks.spawn(node::keep_gauges(node));
   const auto issue_certificates = [&] -> Task<> {
     while (node.catalog.state()->cluster == 0) co_await node.catalog.changes().wait();
-    authority = authority->with_salt(node.catalog.state()->authority_salt);
+    const std::string salt = node.catalog.state()->authority_salt;
+    authority = authority->with_salt(salt);
+    // Clients can go on trusting the old authority for as long as there is a way back.
+    if (old_authority && !is_finalized()) {
+      old_authority = old_authority->with_salt(salt);
+      *links = std::move(*authority->node_context(*old_authority));
+      if (options.key_file.empty()) *tls = std::move(*tls_for_users(options, old_authority, self));
+      while (!is_finalized()) co_await node.catalog.changes().wait();
+    }
     *links = std::move(*authority->node_context());
     if (options.key_file.empty()) *tls = std::move(*tls_for_users(options, authority, self));
   };
@@ -242,6 +267,9 @@ const Command kCommand("node", "Run one node of a cluster", [](CLI::App& app) ->
       ->capture_default_str();
   app.add_option("--secret-file", options->secret_file,
                  "From `millrace secret`, and shared by all nodes; needed for any address off loopback");
+  app.add_option(
+      "--old-secret-file", options->old_secret_file,
+      "The secret that --secret-file replaces. After `upgrade --finalize` it only decrypts passwords");
   app.add_option("--tls-cert", options->certificate_file,
                  "Your own PEM certificate chain for --sql and --http");
   app.add_option("--tls-key", options->key_file, "Its private key");

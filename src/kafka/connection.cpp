@@ -195,6 +195,8 @@ Properties shown_connection(const SourceDef& source, uint64_t cluster) {
   return properties;
 }
 
+std::string purpose_of_secrets(const SourceDef& source) { return purpose_of(shown_connection(source, 0)); }
+
 // What is stored may have come from a backup rather than through parse_connection(), so it is checked again.
 Properties whole_connection(const SourceDef& source, uint64_t cluster, const std::optional<Vault>& vault) {
   Properties properties = shown_connection(source, cluster);

@@ -36,6 +36,8 @@ uint64_t offsets_owner(const catalog::State& state);
 
 // What was stored, with the name of the default consumer group. Secrets may be missing.
 Properties shown_connection(const catalog::SourceDef& source, uint64_t cluster);
+// The purpose for which the vault has encrypted its secrets.
+std::string purpose_of_secrets(const catalog::SourceDef& source);
 // With the secrets.
 Properties whole_connection(const catalog::SourceDef& source, uint64_t cluster,
                             const std::optional<Vault>& vault);

@@ -74,8 +74,6 @@ void check_mode(const PublicationDef& def, const std::string& mode) {
     refuse("a publication's mode can be changed only to 'append'; create another publication");
 }
 
-std::string purpose_of(std::string_view option) { return fmt::format("publication {}", option); }
-
 // Empty if it has none.
 std::string secret_of(const PublicationDef& def, const std::string& name, const std::optional<Vault>& vault) {
   const auto found = def.secrets.find(name);
@@ -127,6 +125,8 @@ Mode mode_of(const PublicationDef& def) {
   if (mode->second == kModeByTopic) return Mode::kByTopic;
   return mode->second == "append" ? Mode::kAppend : Mode::kUpsert;
 }
+
+std::string purpose_of(std::string_view option) { return fmt::format("publication {}", option); }
 
 std::string connection_of(const PublicationDef& def, const std::optional<Vault>& vault) {
   return secret_of(def, kConnection, vault);

@@ -37,6 +37,9 @@ inline bool goes_to_kafka(const catalog::PublicationDef& def) {
 
 Mode mode_of(const catalog::PublicationDef& def);
 
+// The purpose for which the vault encrypts a secret option.
+std::string purpose_of(std::string_view option);
+
 // Both throw if the secrets cannot be decrypted.
 std::string connection_of(const catalog::PublicationDef& def, const std::optional<Vault>& vault);
 WebhookAddress webhook_of(const catalog::PublicationDef& def, const std::optional<Vault>& vault);

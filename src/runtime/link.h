@@ -65,11 +65,13 @@ class Link : public std::enable_shared_from_this<Link> {
   bool is_amid_transfer() const;
   bool encrypted() const { return stream_ && stream_->encrypted(); }
   bool peer_has_secret() const { return stream_ && stream_->peer_has_secret(); }
+  bool peer_has_old_secret() const { return stream_ && stream_->peer_has_old_secret(); }
   bool peer_is_local() const { return ends_->remote.address().is_loopback(); }
   std::string peer_host() const { return host_of(ends_->remote).to_string(); }
   bool dialled_by(uid_t account) const;
 
   Address peer;  // Empty until an accepted link has been admitted.
+  bool rests_on_old_secret = false;
 
  private:
   enum class Phase : uint8_t {

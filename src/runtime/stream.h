@@ -38,6 +38,7 @@ class Stream {
   int socket() const { return socket_.number(); }
   bool encrypted() const { return session_ != nullptr; }
   bool peer_has_secret() const;
+  bool peer_has_old_secret() const { return session_ && is_by_old_secret(session_.get()); }
 
   // Reads some of what has come, the first of it perhaps straight into `place`. Fails with kProtocolViolation
   // if it is TLS that objects.

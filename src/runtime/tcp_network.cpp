@@ -7,6 +7,7 @@
 
 #include "base/client_event.h"
 #include "base/codec.h"
+#include "base/finalized.h"
 #include "base/log.h"
 #include "runtime/endpoint.h"
 #include "runtime/hello.h"
@@ -142,7 +143,8 @@ class TcpNetwork final : public Network {
     Link* link = add_link(to);
     link->lead_to_node();
     link->greet(to_bytes(Hello{self(), to, options_.credentials}));
-    link->dial(resolver_, to, options_.tls, account_);
+    link->rests_on_old_secret = lack_new_secret_.contains(to) && !is_finalized();
+    link->dial(resolver_, to, link->rests_on_old_secret ? options_.old_tls : options_.tls, account_);
     return link;
   }
 
@@ -225,6 +227,7 @@ class TcpNetwork final : public Network {
     if (const auto old = peers_.find(name); old != peers_.end() && old->second.accepted) drop_peer(name);
 
     link.peer = name;
+    link.rests_on_old_secret = link.peer_has_old_secret();
     Peer& peer = peers_[name];
     peer.accepted = &link;
     if (is_node) link.lead_to_node();
@@ -233,6 +236,7 @@ class TcpNetwork final : public Network {
   }
 
   void on_message(Link& link, Bytes message) {
+    if (link.rests_on_old_secret && is_finalized()) return link.hang_up();
     if (!link.peer.empty()) receiver_.on_message(link.peer, std::move(message));
   }
 
@@ -245,6 +249,11 @@ class TcpNetwork final : public Network {
       if (notable) warn(fmt::format("refused a connection: {}", why));
       return remove_link(&link);
     }
+    if (options_.old_tls && !is_finalized() && blame != Link::Blame::kOutage && !link.rests_on_old_secret) {
+      lack_new_secret_.insert(peer);
+      return drop_peer(peer);
+    }
+    lack_new_secret_.erase(peer);  // It may be restarting with that.
     if (blame == Link::Blame::kSetupIfRepeated) {
       notable = !suspected_.insert(peer).second;
     } else {
@@ -289,7 +298,8 @@ class TcpNetwork final : public Network {
   boost::unordered_flat_map<Address, Peer> peers_;
   std::unordered_set<Link*> strangers_;  // Accepted, and not yet admitted.
   std::unordered_set<Link*> visiting_;
-  std::unordered_set<Address> suspected_;  // Their last dial failed with Blame::kSetupIfRepeated.
+  std::unordered_set<Address> suspected_;        // Their last dial failed with Blame::kSetupIfRepeated.
+  std::unordered_set<Address> lack_new_secret_;  // They are dialled with the old one.
   uint64_t visitors_ = 0;
   std::chrono::steady_clock::time_point next_warning_at_;
   Metrics::Value& links_open_;

@@ -25,6 +25,9 @@ struct NetworkOptions {
   // Accepted links, not counting those of nodes. A quarter may be strangers that have yet to say who they
   // are, and the rest are for clients. When either kind has no room, its quietest link makes way.
   size_t guests_max = port_connections_max();
+  // While the cluster changes its secret, this dials the nodes that refuse `tls`. Links that rest on the old
+  // secret are closed once the upgrade is finalized.
+  TlsContext old_tls;
 };
 
 // Throws Error if it cannot listen.

@@ -1,5 +1,6 @@
 #include "runtime/tls.h"
 
+#include <fmt/ranges.h>
 #include <openssl/core_names.h>
 #include <openssl/hmac.h>
 #include <openssl/param_build.h>
@@ -9,7 +10,7 @@
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/ssl/context.hpp>
 
-#include "base/error.h"
+#include "base/finalized.h"
 
 namespace millrace {
 namespace {
@@ -52,6 +53,8 @@ std::string derived(std::string_view key, std::string_view purpose) {
   return digest;
 }
 
+std::string link_key(std::string_view stretched_secret) { return derived(stretched_secret, "links"); }
+
 // P-256, because browsers and PostgreSQL's clients do not all take Ed25519.
 std::shared_ptr<EVP_PKEY> key_from(std::string_view seed) {
   const auto scalar = own(BN_bin2bn(bytes_of(seed), kSeedBytes, nullptr), BN_clear_free);
@@ -93,18 +96,51 @@ TlsContext make_cluster_context() {
 
 constexpr std::string_view kSharedKeyName = "millrace node";
 
-// Where a context owns its pre-shared key, as a std::string.
+struct SharedKeys {
+  std::string key;
+  // A dialler sends it as its protocol's name, which 0.5.1 ignores. The key's own name cannot say which key
+  // is meant, since 0.5.1 knows only one name.
+  std::string fingerprint;
+  std::optional<std::string> old_key;
+};
+
+// Where a context owns its SharedKeys.
 int shared_key_slot() {
   static const int kSlot = SSL_CTX_get_ex_new_index(
+      0, nullptr, nullptr, nullptr,
+      [](void*, void* key, CRYPTO_EX_DATA*, int, long, void*) { delete static_cast<SharedKeys*>(key); });
+  return kSlot;
+}
+
+SharedKeys& keys_of(const SSL* link) {
+  return *static_cast<SharedKeys*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(link), shared_key_slot()));
+}
+
+// Where a link has its own copy of the old key, as a std::string, if that is the one to try.
+int old_key_slot() {
+  static const int kSlot = SSL_get_ex_new_index(
       0, nullptr, nullptr, nullptr,
       [](void*, void* key, CRYPTO_EX_DATA*, int, long, void*) { delete static_cast<std::string*>(key); });
   return kSlot;
 }
 
+int choose_key(SSL* link, int* /*alert*/, void* /*argument*/) {
+  const SharedKeys& keys = keys_of(link);
+  if (!keys.old_key || is_finalized() || SSL_get_ex_data(link, old_key_slot()) != nullptr)
+    return SSL_CLIENT_HELLO_SUCCESS;
+  const unsigned char* names = nullptr;
+  size_t size = 0;
+  SSL_client_hello_get0_ext(link, TLSEXT_TYPE_application_layer_protocol_negotiation, &names, &size);
+  if (!std::string_view(reinterpret_cast<const char*>(names), size).ends_with(keys.fingerprint))
+    SSL_set_ex_data(link, old_key_slot(), new std::string(*keys.old_key));
+  return SSL_CLIENT_HELLO_SUCCESS;
+}
+
 // OpenSSL takes a pre-shared key in the form of a session. Null on failure.
 SSL_SESSION* shared_key_session(SSL* link) {
   constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
-  const auto& key = *static_cast<std::string*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(link), shared_key_slot()));
+  const auto* old_key = static_cast<std::string*>(SSL_get_ex_data(link, old_key_slot()));
+  const std::string& key = old_key != nullptr ? *old_key : keys_of(link).key;
   std::unique_ptr<SSL_SESSION, decltype(&SSL_SESSION_free)> session(SSL_SESSION_new(), SSL_SESSION_free);
   const bool is_made =
       session && SSL_SESSION_set1_master_key(session.get(), bytes_of(key), key.size()) == 1 &&
@@ -114,8 +150,11 @@ SSL_SESSION* shared_key_session(SSL* link) {
 }
 
 // No tickets are issued, so a session that counts as resumed can only be this key's.
-void share_key(SSL_CTX* context, std::string key) {
-  check(SSL_CTX_set_ex_data(context, shared_key_slot(), new std::string(std::move(key))));
+void share_keys(SSL_CTX* context, SharedKeys keys) {
+  const std::string protocols = static_cast<char>(keys.fingerprint.size()) + keys.fingerprint;
+  check(SSL_CTX_set_alpn_protos(context, bytes_of(protocols), protocols.size()) == 0);
+  check(SSL_CTX_set_ex_data(context, shared_key_slot(), new SharedKeys(std::move(keys))));
+  SSL_CTX_set_client_hello_cb(context, choose_key, nullptr);
   SSL_CTX_set_psk_use_session_callback(
       context, [](SSL* link, const EVP_MD*, const unsigned char** name, size_t* size, SSL_SESSION** session) {
         *name = bytes_of(kSharedKeyName);
@@ -210,8 +249,25 @@ std::string Authority::certificate() const {
 TlsContext Authority::node_context() const {
   TlsContext context = make_cluster_context();
   root_->issue_to(*context, {{NID_ext_key_usage, "serverAuth"}});
-  share_key(context->native_handle(), derived(stretched_secret_, "links"));
+  share_keys(context->native_handle(), {link_key(stretched_secret_), fingerprint()});
   return context;
+}
+
+TlsContext Authority::node_context(const Authority& old) const {
+  TlsContext context = make_cluster_context();
+  old.root_->issue_to(*context, {{NID_ext_key_usage, "serverAuth"}});
+  share_keys(context->native_handle(),
+             {link_key(stretched_secret_), fingerprint(), link_key(old.stretched_secret_)});
+  return context;
+}
+
+std::string Authority::fingerprint() const {
+  const std::string digest = derived(stretched_secret_, "fingerprint");
+  return fmt::format("{:02x}", fmt::join(bytes_of(digest), bytes_of(digest) + 8, ""));
+}
+
+bool is_by_old_secret(const SSL* link) {
+  return SSL_session_reused(link) == 1 && SSL_get_ex_data(link, old_key_slot()) != nullptr;
 }
 
 TlsContext Authority::server_context(const std::vector<std::string>& hosts) const {

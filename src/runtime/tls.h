@@ -10,6 +10,8 @@
 #include <string>
 #include <vector>
 
+struct ssl_st;
+
 namespace boost::asio::ssl {
 class context;
 }
@@ -28,11 +30,16 @@ class Authority {
   // That of the same secret. It is quick.
   Authority with_salt(std::string_view salt) const;
 
+  // Tells two secrets apart.
+  std::string fingerprint() const;
   // In PEM, for clients to trust.
   std::string certificate() const;
   // For either end of a link on the cluster's port. It dials only holders of the secret, whatever their salt.
   // A client that lacks the secret is shown a certificate.
   TlsContext node_context() const;
+  // The same, for a node that is changing from the secret of `old` to this one. Until the upgrade is
+  // finalized, holders of either may link to it. Clients are shown the certificate that they already trust.
+  TlsContext node_context(const Authority& old) const;
   // For SQL and HTTP, with a certificate for the given host names and IP addresses.
   TlsContext server_context(const std::vector<std::string>& hosts) const;
 
@@ -43,6 +50,9 @@ class Authority {
   std::string stretched_secret_;
   std::shared_ptr<const Identity> root_;
 };
+
+// Whether an accepted link has been let in by the old secret.
+bool is_by_old_secret(const ssl_st* link);
 
 // For a client of the cluster's port, given the authority's certificate.
 TlsContext client_context(const std::string& authority_file);

@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "base/error.h"
+#include "base/finalized.h"
 
 namespace millrace {
 namespace {
@@ -37,27 +37,51 @@ bool transform(std::string& box, const unsigned char* key, std::string_view purp
          (!encrypts || EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_GCM_GET_TAG, kTagBytes, tag) == 1);
 }
 
-}  // namespace
-
-Vault::Vault(std::string_view cluster_secret) {
+Vault::Key key_of(std::string_view secret) {
   constexpr std::string_view kSalt = "millrace subscription secrets 1";
   constexpr int kIterations = 100'000;
-  if (PKCS5_PBKDF2_HMAC(cluster_secret.data(), cluster_secret.size(), bytes_of(kSalt), kSalt.size(),
-                        kIterations, EVP_sha256(), key_.size(), key_.data()) != 1) {
+  Vault::Key key;
+  if (PKCS5_PBKDF2_HMAC(secret.data(), secret.size(), bytes_of(kSalt), kSalt.size(), kIterations,
+                        EVP_sha256(), key.size(), key.data()) != 1) {
     throw Error(sqlstate::kInternal, "cannot derive a key from the secret");
   }
+  return key;
 }
 
-std::string Vault::encrypt(std::string_view text, std::string_view purpose) const {
+std::string encrypted_by(const Vault::Key& key, std::string_view text, std::string_view purpose) {
   std::string box = std::string(kHeadBytes, '\0').append(text);
-  if (!transform(box, key_.data(), purpose, true)) throw Error(sqlstate::kInternal, "cannot encrypt");
+  if (!transform(box, key.data(), purpose, true)) throw Error(sqlstate::kInternal, "cannot encrypt");
   return box;
 }
 
-std::optional<std::string> Vault::decrypt(std::string_view encrypted, std::string_view purpose) const {
+std::optional<std::string> decrypted_by(const std::optional<Vault::Key>& key, std::string_view encrypted,
+                                        std::string_view purpose) {
   std::string box(encrypted);
-  if (box.size() < kHeadBytes || !transform(box, key_.data(), purpose, false)) return std::nullopt;
+  if (!key || box.size() < kHeadBytes || !transform(box, key->data(), purpose, false)) return std::nullopt;
   return box.substr(kHeadBytes);
+}
+
+}  // namespace
+
+Vault::Vault(std::string_view cluster_secret, const std::optional<std::string>& old_secret)
+    : key_(key_of(cluster_secret)), old_key_(old_secret.transform(key_of)) {
+  if (old_key_ == key_) old_key_.reset();
+}
+
+std::string Vault::encrypt(std::string_view text, std::string_view purpose) const {
+  return encrypted_by(is_finalized() ? key_ : old_key_.value_or(key_), text, purpose);
+}
+
+std::optional<std::string> Vault::decrypt(std::string_view encrypted, std::string_view purpose) const {
+  return decrypted_by(key_, encrypted, purpose).or_else([&] {
+    return decrypted_by(old_key_, encrypted, purpose);
+  });
+}
+
+std::optional<std::string> Vault::renew(std::string_view encrypted, std::string_view purpose) const {
+  return decrypted_by(old_key_, encrypted, purpose).transform([&](const std::string& text) {
+    return encrypted_by(key_, text, purpose);
+  });
 }
 
 }  // namespace millrace

@@ -12,15 +12,22 @@ namespace millrace {
 class Vault {
  public:
   // Takes tens of milliseconds, so that guessing the secret from a backup is slow.
-  explicit Vault(std::string_view cluster_secret);
+  // What `old_secret` has encrypted can be read too. Until the upgrade is finalized it also encrypts, since
+  // other nodes may have no other.
+  explicit Vault(std::string_view cluster_secret, const std::optional<std::string>& old_secret = {});
 
   // `purpose` is not stored. Only the same one decrypts the result.
   std::string encrypt(std::string_view text, std::string_view purpose) const;
   // Nothing if the secret or the purpose was another, or the bytes have changed.
   std::optional<std::string> decrypt(std::string_view encrypted, std::string_view purpose) const;
+  // The same text under the cluster's secret. Nothing unless the old secret has encrypted it.
+  std::optional<std::string> renew(std::string_view encrypted, std::string_view purpose) const;
+
+  using Key = std::array<unsigned char, 32>;
 
  private:
-  std::array<unsigned char, 32> key_;
+  Key key_;
+  std::optional<Key> old_key_;
 };
 
 }  // namespace millrace

@@ -133,8 +133,7 @@ def test_secrets_differ_are_private_and_are_never_overwritten(tmp_path: Path) ->
 def test_no_certificate_confirms_a_guess_at_the_secret(make_cluster: Callable[..., Cluster],
                                                        tmp_path: Path) -> None:
     """The guess is right, and is tried by forming a cluster with it."""
-    secret = tmp_path / "secret"
-    secret.write_text("correct horse battery staple")
+    secret = new_secret(tmp_path / "secret")
     real, guessed = (make_cluster(3, ["--secret-file", secret]) for _ in range(2))
     for cluster in real, guessed:
         cluster.form("--secret-file", secret)

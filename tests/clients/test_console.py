@@ -237,7 +237,7 @@ def test_as_many_pages_as_the_browser_has_connections_all_work(node: Node, page:
 def test_it_works_over_tls_with_a_login(make_cluster: Callable[..., Cluster], tmp_path: Path,
                                         page: Page) -> None:
     secret, password = tmp_path / "secret", tmp_path / "password"
-    secret.write_text("a secret that the nodes share")
+    secret.write_text("5e" * 32)
     password.write_text("adm1n")
     cluster = make_cluster(arguments=["--secret-file", secret])
     cluster.form("--secret-file", secret, "--admin-password-file", password)

@@ -272,7 +272,7 @@ def test_a_restored_subscription_catches_up_and_its_password_needs_the_secret(
 
     (tmp_path / "password").write_text("adm1n")
     login = ["--secret-file", tmp_path / "secret"]
-    old = secured("the first cluster's secret")
+    old = secured("01" * 32)
     topic = Topic(old[0], broker, partitions=1)
     topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table} CONNECTION 'bootstrap.servers={broker.address}
                          group.id={topic.table} ssl.key.password=hidden'
@@ -287,7 +287,7 @@ def test_a_restored_subscription_catches_up_and_its_password_needs_the_secret(
         assert file.is_dir() or b"hidden" not in file.read_bytes(), file
     old.close()
 
-    new = secured("the first cluster's secret")
+    new = secured("01" * 32)
     new.run("restore", tmp_path / "backup", *login)
     topic.node = new[0]
     topic.produce(0, [2])
@@ -295,13 +295,23 @@ def test_a_restored_subscription_catches_up_and_its_password_needs_the_secret(
     assert topic.committed() == 10
     new.close()
 
-    other = secured("another cluster's secret")
+    other = secured("02" * 32)
     topic.node = other[0]
     other.run("restore", tmp_path / "backup", "--no-subscriptions", *login)
     assert topic.readers("state") == []
     topic.node.sql(f"DROP TABLE {topic.table} CASCADE")
     other.run("restore", tmp_path / "backup", *login)
     eventually(lambda: "another --secret-file" in str(topic.readers("error")))
+
+    # The old secret is needed only until the password has been stored under the new one.
+    (tmp_path / "old").write_text("01" * 32)
+    other[0].arguments += ["--old-secret-file", tmp_path / "old"]
+    other[0].restart()
+    eventually(lambda: "encrypted under the new secret" in other[0].log.read_text())
+    del other[0].arguments[-2:]
+    other[0].restart()
+    other.run("status", "--wait", 120, *login)
+    eventually(lambda: topic.count() == 15)
 
 
 def test_a_time_without_a_zone_is_waited_at_until_the_table_has_one(shared_cluster: Cluster,

@@ -181,7 +181,7 @@ def test_wrong_statements_are_refused(shared_cluster: Cluster, receiver: Receive
 
 def test_secrets_stay_hidden_and_a_restore_sends_nothing(make_cluster: Callable[..., Cluster],
                                                          receiver: Receiver, tmp_path: Path) -> None:
-    (tmp_path / "secret").write_text("the cluster's own secret")
+    (tmp_path / "secret").write_text("5e" * 32)
     (tmp_path / "password").write_text("adm1n")
     login = ["--secret-file", tmp_path / "secret"]
     cluster = make_cluster(arguments=login)

@@ -88,7 +88,7 @@ def test_what_a_query_shows_of_a_commit_in_doubt_stays_so(make_cluster: Callable
 def test_init_fails_if_it_cannot_print_the_password(make_cluster: Callable[..., Cluster],
                                                     tmp_path: Path) -> None:
     secret = tmp_path / "secret"
-    secret.write_text("a secret that is long enough")
+    secret.write_text("5e" * 32)
     cluster = make_cluster(3, ["--secret-file", secret])
     for node in cluster.nodes:
         node.start()

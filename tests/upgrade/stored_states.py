@@ -23,7 +23,6 @@ from stored_cluster import START
 
 ARCHIVES = stored_cluster.ARCHIVES / "states"
 ADMIN = {"user": "admin", "password": "his"}  # Of the clusters that have a secret.
-SECRET = "a secret that somebody made up"
 KAFKA_PORT = 21960  # Nothing listens there, unless a test does.
 KAFKA_LOGIN = {"sasl.username": "ann", "sasl.password": "her Kafka password"}
 METERS = 40
@@ -168,7 +167,7 @@ def form(cluster: Cluster, state: State) -> None:
     if not state.has_secret:
         cluster.form()
         return
-    note(cluster, "secret").write_text(SECRET)
+    note(cluster, "secret").write_text("5e" * 32)
     note(cluster, "password").write_text(ADMIN["password"])
     cluster.form("--secret-file", note(cluster, "secret"), "--admin-password-file", note(cluster, "password"))
 

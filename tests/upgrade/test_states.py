@@ -1,8 +1,5 @@
 """What a release left unfinished, or held for later, is still seen to after the upgrade."""
 
-import hashlib
-import ssl
-import subprocess
 from datetime import timedelta
 from pathlib import Path
 
@@ -10,9 +7,9 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
+from harness.logins import new_secret
 from stored_cluster import READER, START
-from stored_states import ADMIN, ARCHIVES, METERS, SEAL, SECRET, note, opened
+from stored_states import ADMIN, ARCHIVES, METERS, SEAL, note, opened
 
 # Stored nodes have fixed ports, so only one such cluster runs at a time.
 pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("stored ports")]
@@ -63,20 +60,25 @@ def test_logins_and_subscriptions_stay_under_the_old_secret(tmp_path: Path) -> N
         assert cluster[0].http("/v1/views", headers=bearer).status == 401
 
 
-@known_issue("K30: the certificate of a cluster from before 0.5.0 lets anybody test guesses at its secret")
-def test_the_certificate_of_an_upgraded_cluster_confirms_no_guess_at_the_secret(tmp_path: Path) -> None:
-    """The guess is right, and is tried by making an authority from it."""
-    key, guessed = tmp_path / "guessed.der", tmp_path / "guessed.pem"
-    scalar = hashlib.pbkdf2_hmac("sha256", SECRET.encode(), b"millrace certificate authority 1", 100_000, 31)
-    key.write_bytes(bytes.fromhex(f"3031 020101 0420 00{scalar.hex()} a00a 06082a8648ce3d030107"))  # RFC 5915
-    subprocess.run(["openssl", "x509", "-in", ARCHIVES / "0.4.0-with_logins-ca.pem", "-key", key,
-                    "-out", guessed], check=True)
+@pytest.mark.parametrize("hexadecimal", [False, True])
+def test_an_unsalted_authority_is_replaced_before_finalizing(tmp_path: Path, hexadecimal: bool) -> None:
     with opened("0.4.0", "with_logins", tmp_path) as cluster:
-        start(cluster, "--secret-file", note(cluster, "secret"))
-        shown = ssl.get_server_certificate(("127.0.0.1", cluster[0].http_port))
-    verdict = subprocess.run(["openssl", "verify", "-CAfile", guessed], input=shown, text=True)
-    with where_it_shows():
-        assert verdict.returncode != 0
+        secret = note(cluster, "secret")
+        if hexadecimal:
+            secret.write_text("5e" * 32)
+        start(cluster, "--secret-file", secret)
+        refusal = cluster.run("upgrade", "--finalize", "--yes", "--secret-file", secret, check=False).stderr
+        assert "--old-secret-file" in refusal and ("unsalted" in refusal) == hexadecimal
+        old = secret.rename(tmp_path / "old")
+        new_secret(secret)
+        for node in cluster.nodes:
+            node.arguments += ["--old-secret-file", old]
+            node.restart()
+            cluster.run("status", "--wait", 120, "--secret-file", old)
+        cluster.run("upgrade", "--finalize", "--yes", "--secret-file", secret)
+        with pytest.raises(psycopg.OperationalError, match="certificate verify failed"):
+            eventually(lambda: not cluster[0].sql("SELECT 1", **READER, sslmode="verify-full",
+                                                  sslrootcert=str(ARCHIVES / "0.4.0-with_logins-ca.pem")))
 
 
 def test_the_survivor_of_a_recovery_keeps_its_records(tmp_path: Path) -> None:

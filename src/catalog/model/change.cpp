@@ -474,6 +474,25 @@ void apply_change(State& state, const FinalizeUpgrade& finalize) {
   raise_layout(state, finalize.layout);
 }
 
+void apply_change(State& state, const RenewPasswords& renewal) {
+  const auto renew = [&](std::string& bytes) {
+    const auto found = renewal.encrypted.find(bytes);
+    if (found != renewal.encrypted.end()) bytes = found->second;
+    return found != renewal.encrypted.end();
+  };
+  for (const auto& [name, old] : ByName<SourceDef>(state.sources)) {
+    SourceDef source = *old;
+    const auto passwords = source.options.find(SourceDef::kEncryptedSecrets);
+    if (passwords != source.options.end() && renew(passwords->second)) put(state.sources, std::move(source));
+  }
+  for (const auto& [name, old] : ByName<PublicationDef>(state.publications)) {
+    PublicationDef publication = *old;
+    bool has_changed = false;
+    for (auto& [option, secret] : publication.secrets) has_changed |= renew(secret.bytes);
+    if (has_changed) put(state.publications, std::move(publication));
+  }
+}
+
 void apply_change(State& state, const SetNodeState& set) {
   NodeDef& node = *existing_node(state, set.node);
   if (set.state > NodeState::kLost) throw Error(sqlstate::kInvalidParameter, "unknown state for a node");

@@ -241,6 +241,11 @@ struct FinalizeUpgrade {
   uint32_t layout = 0;
 };
 
+// Gives subscriptions and publications the same passwords under another secret. Since layout 8.
+struct RenewPasswords {
+  std::map<std::string, std::string> encrypted;  // The new bytes, by the old. Any that are gone are left out.
+};
+
 // It must hold no replica.
 struct RemoveNode {
   Address node;
@@ -320,11 +325,12 @@ struct Together {
 };
 
 // Stored by position: add new kinds at the end.
-using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
-                            CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
-                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together,
-                            AddShards, PutPlainView, NoteReading, GiveUpNodes, ClearTombstones, SetLocked,
-                            IssueToken, RevokeToken, BeginIncarnation, OpenTable, FinalizeUpgrade, AlterRole>;
+using Change =
+    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
+                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutNode,
+                 SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together, AddShards, PutPlainView,
+                 NoteReading, GiveUpNodes, ClearTombstones, SetLocked, IssueToken, RevokeToken,
+                 BeginIncarnation, OpenTable, FinalizeUpgrade, AlterRole, RenewPasswords>;
 
 // The change itself, or those of its steps, if of this kind.
 template <class Kind>

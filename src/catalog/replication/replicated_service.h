@@ -51,9 +51,15 @@ class ReplicatedService final : public Service {
     return lease_.take_anew(relations);
   }
 
-  // `wrapper` is given the task that makes each operator's change, and must run it.
+  // `wrapper` is given the task that makes each operator's change, and must run it. A later one wraps the
+  // earlier ones.
   using CommandWrapper = std::function<Task<>(const Caller&, const Administer&, Task<>)>;
-  void wrap_commands(CommandWrapper wrapper) { wrap_command_ = std::move(wrapper); }
+  void wrap_commands(CommandWrapper wrapper) {
+    wrap_command_ = [inner = std::move(wrap_command_), outer = std::move(wrapper)](
+                        const Caller& caller, const Administer& request, Task<> change) {
+      return outer(caller, request, inner(caller, request, std::move(change)));
+    };
+  }
 
   // Call about once a minute, with the partitions that this node leads.
   void report_sizes(GroupBytes bytes);

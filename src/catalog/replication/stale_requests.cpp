@@ -26,7 +26,7 @@ uint64_t VersionHistory::at(Instant time) const {
 
 bool LastStatements::is_statement(const Change& change) {
   return !is_any_of<PutNode, SetNodeState, Relocate, Release, AddShards, NoteReading, ClearTombstones,
-                    BeginIncarnation, OpenTable>(change);
+                    BeginIncarnation, OpenTable, RenewPasswords>(change);
 }
 
 void LastStatements::note(uint64_t version, const Address& origin) {
