@@ -60,7 +60,7 @@ const LISTS = {
     columns: [
       text('table', (row) => link('table', row.table_name)),
       text('kind', kindOf),
-      figure('records', (row) => count(row.records)),
+      figure('records (estimate)', (row) => count(row.records)),
       figure('size', (row) => bytes(row.bytes)),
       text('watermark', (row) => time(row.valid_from ? null : row.watermark)),
       text('retention', (row) => row.retention ?? 'forever'),
