@@ -34,3 +34,17 @@ So that row is written afterwards, and awaited before the acknowledgement. A wri
 Such rows are folded, since a feed can correct all day. If no two disks take one, it waits in memory, and a crash then loses it. The replaced values are in `<table>_aside` all the same.
 
 The layers below `audit` tell it by a request to their own node. That changes no message between nodes.
+
+## Corrections by version
+
+0.6 closed both gaps above. Full disks are met by [allocated room](allocated-reserve.md), and corrections as follows.
+
+| option | against |
+|---|---|
+| Save a row before every write to a table with versions | Plain ingest would wait for the log, and the row would say nothing |
+| The leader saves the row when it finds a correction | It does not know the author, and a write behind it would wait |
+| **The leader refuses a correction until the write says that it is audited** | One more try for the first correction of each hour |
+
+The node that took the write saves the hour's folded row as `unknown`, remembers until when it stands, and sends again. A steady stream pays one look-up in a map for each request, and no further message or sync.
+A native client needs no change: its leader's node or relay saves the row, and the client resends what was unacknowledged, as it always has.
+The mark is a field of layout 8 whose default is "audited", so until an upgrade is finalized the row follows the correction, as in 0.5.1.

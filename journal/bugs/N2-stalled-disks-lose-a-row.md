@@ -12,4 +12,5 @@
 
 **Test.** `AuditLogTest.AChangeWaitsForDisksThatStall` and `access/test_no_change_without_a_row.py`.
 
-**Open** for full disks, where the refusal was worse than the bug. `test_the_row_of_a_change_on_full_disks_outlives_a_crash` is expected to fail.
+**Full disks** were left open in 0.5.1, where a refusal would have stopped the `DROP` that makes room. The log now has [room of its own](../allocated-reserve.md), so a change without its row is always refused. A correction by version [waits for its row](../audit-before-the-change.md#corrections-by-version) too.
+`test_the_row_of_a_change_on_full_disks_outlives_a_crash` and `test_a_correction_waits_for_its_row_and_a_new_record_does_not` fail on 0.5.1.

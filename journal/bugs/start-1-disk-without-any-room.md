@@ -1,7 +1,7 @@
-# A node does not start on a disk without any room (open)
+# A node does not start on a disk without any room
 
 - **Found by** a model, testing the operator's tools.
 - **How it shows.** The node exits with "No space left on device", so retention cannot free the disk. Some room must be made by hand.
 - **Cause.** A start begins a new segment of the log, since the last may end in a torn frame. The reserve is only room that the node leaves free, so another program can take it.
-- **Fix.** None was tried. A file that holds the reserve would help until that program took its room too. Running without a log would touch every vote.
-- **Test.** `test_a_node_starts_and_answers_on_a_disk_without_any_room` is expected to fail.
+- **Fix.** The room for four starts is [allocated beforehand](../allocated-reserve.md), and the first segment is written in it.
+- **Test.** `limits/test_start_on_a_full_disk.py` and `limits/test_really_full_disks.py`. The first one's shim failed every write that lengthened a file. It now goes by allocated blocks, as a file system does, and also reports no free room.

@@ -37,33 +37,54 @@ void Log::note_refusal(Actor actor, std::string_view action, const Error& error)
        Outcome::kRefused, error.code());
 }
 
-void Log::fold(Section section, Actor actor, Action action, Outcome outcome, std::string_view sqlstate) {
-  if (state()->cluster == 0) return;
+std::pair<Log::Folds::iterator, bool> Log::find_fold(Section section, Actor actor, Action action,
+                                                     Outcome outcome, std::string_view sqlstate) {
   make_printable(actor, action);
-  std::map<Likeness, Fold>& folds = folds_[section];
+  Folds& folds = folds_[section];
   const auto likeness = [&] { return Likeness(actor, action, outcome, sqlstate); };
   if (folds.size() >= kFoldsMax && !folds.contains(likeness()))
     actor.client = action.object = action.detail = "";
   if (folds.size() >= 2 * kFoldsMax && !folds.contains(likeness())) actor.user.clear();
 
   const auto [place, is_new] = folds.try_emplace(likeness());
-  Event& event = place->second.event;
   if (is_new) {
-    event = {.actor = actor, .action = action, .outcome = outcome, .sqlstate = std::string(sqlstate)};
-    tasks_.spawn(keep_fold(section, likeness()));
-  } else {
-    ++event.count;
-    event.last_at = runtime().wall_time();
+    place->second = {
+        .event = {.actor = actor, .action = action, .outcome = outcome, .sqlstate = std::string(sqlstate)},
+        .opened_at = runtime().now()};
   }
+  return {place, is_new};
+}
+
+void Log::fold(Section section, Actor actor, Action action, Outcome outcome, std::string_view sqlstate) {
+  if (state()->cluster == 0) return;
+  const auto [place, is_new] = find_fold(section, std::move(actor), std::move(action), outcome, sqlstate);
+  if (is_new) return tasks_.spawn(keep_fold(section, place->first));
+  Fold& fold = place->second;
+  fold.event.last_at = runtime().wall_time();
+  if (std::exchange(fold.is_only_announced, false)) {
+    fold.event.outcome = outcome;
+    write(section, fold.event);
+  } else {
+    ++fold.event.count;
+  }
+}
+
+Instant Log::announce(Section section, Actor actor, Action action) {
+  const auto [place, is_new] = find_fold(section, std::move(actor), std::move(action), Outcome::kOk, "");
+  if (is_new) {
+    place->second.is_only_announced = true;
+    place->second.event.outcome = Outcome::kUnknown;
+    tasks_.spawn(keep_fold(section, place->first));
+  }
+  return place->second.opened_at + kFoldTime;
 }
 
 // However often it is counted, this writes a row four times at most.
 Task<> Log::keep_fold(Section section, Likeness likeness) {
-  const Instant began = runtime().now();
   Fold& fold = folds_[section].at(likeness);
   write_count(section, fold);
   for (const Duration age : std::array<Duration, 3>{10s, 5min, kFoldTime}) {
-    co_await sleep(runtime(), began + age - runtime().now());
+    co_await sleep(runtime(), fold.opened_at + age - runtime().now());
     write_count(section, fold);
   }
   folds_[section].erase(likeness);

@@ -20,8 +20,11 @@ class Log {
   // These two ignore an error that is no refusal.
   void note_failed_login(Actor claimed, const Error& error);
   void note_refusal(Actor actor, std::string_view action, const Error& error);
-  // Counts an event that has changed nothing.
+  // Counts an event in the row of those that are like it.
   void fold(Section section, Actor actor, Action action, Outcome outcome, std::string_view sqlstate);
+  // Writes the row in which successes like this will be counted, before the first is allowed. Until then its
+  // outcome is unknown. Returns when the row will be closed.
+  Instant announce(Section section, Actor actor, Action action);
   // Otherwise a count is written only now and then.
   void write_counts();
 
@@ -40,14 +43,21 @@ class Log {
   struct Fold {
     Event event;
     uint64_t written_count = 0;
+    Instant opened_at;
+    bool is_only_announced = false;
   };
 
+  using Folds = std::map<Likeness, Fold>;
+
+  // Also says whether it is new. The caller must then start keep_fold().
+  std::pair<Folds::iterator, bool> find_fold(Section section, Actor actor, Action action, Outcome outcome,
+                                             std::string_view sqlstate);
   void write_count(Section section, Fold& fold);
   Task<> keep_fold(Section section, Likeness likeness);
 
   Rpc& rpc_;
   catalog::Service& catalog_;
-  std::map<Section, std::map<Likeness, Fold>> folds_;
+  std::map<Section, Folds> folds_;
   Replicator replicator_;
   TaskScope tasks_;
 };

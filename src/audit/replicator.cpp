@@ -5,19 +5,14 @@
 namespace millrace::audit {
 namespace {
 
-constexpr size_t kSegmentBytes = 128 << 10;
 constexpr size_t kOpenBytesMax = 1 << 20;
 constexpr size_t kSpareBytesMax = 1 << 20;  // Of each section, that only this node's own disk still needs.
 constexpr size_t kSendsMax = 8;             // At a time, to each disk.
 constexpr int kDiskJobsMax = 64;
 constexpr Duration kRetryPauseMin = 250ms;
 constexpr Duration kRetryPauseMax = 4s;
+constexpr Duration kAllocationPause = 10s;
 constexpr Duration kChangePatience = 8s;  // As long as a write waits for a majority.
-
-// Its code is that of any failed disk call.
-bool tells_of_full_disk(const Error& error) {
-  return error.message().contains("no room") || error.message().contains(std::strerror(ENOSPC));
-}
 
 size_t copies_needed(const catalog::State& state) {
   const auto is_left = [&](const Address& keeper) {
@@ -68,6 +63,7 @@ Replicator::Replicator(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_dis
       }),
   };
   tasks_.spawn(follow_keepers());
+  tasks_.spawn(keep_spares());
   tasks_.spawn(keep_scrubbing());
   tasks_.spawn(keep_mending());
 }
@@ -133,14 +129,13 @@ Task<> Replicator::require_saved(std::set<Section> sections) {
     if (sections.contains(id.section)) wanted[id] = events.size();
   }
   const Instant deadline = runtime_.now() + kChangePatience;
-  const uint64_t written = written_;
   for (Instant retry_at = runtime_.now() + kRetryPauseMin;; co_await progress_.wait_until(retry_at)) {
     const size_t needed = copies_needed(*catalog_.state());
     size_t copies = 0;
     size_t expected = 0;
     for (const auto& [node, holder] : holders_) {
       const bool has_all = holder->has(wanted);
-      copies += has_all || (holder->is_full && holder->failed_after >= written) ? 1 : 0;
+      copies += has_all ? 1 : 0;
       expected += has_all || !holder->is_failing ? 1 : 0;
     }
     if (copies >= needed) co_return;
@@ -205,6 +200,16 @@ Task<Bytes> Replicator::read_file(SegmentId id) {
       damage_found_.notify();
     }
     throw;
+  }
+}
+
+Task<> Replicator::keep_spares() {
+  for (;; co_await sleep(runtime_, kAllocationPause)) {
+    try {
+      co_await run_on_disk_([store = store_] { store->allocate_spares(); });
+    } catch (const Error& error) {
+      spdlog::debug("the audit log lacks spare files: {}", error.message());
+    }
   }
 }
 
@@ -298,7 +303,6 @@ Task<> Replicator::keep_sending(Address node, Holder& holder) {
       holder.is_failing = false;
       continue;
     } catch (const Error& error) {
-      holder.is_full = tells_of_full_disk(error);
       if (!holder.is_failing && !holder.due.empty())
         spdlog::info("the audit log's copy on node {} is behind: {}", node, error.message());
     }

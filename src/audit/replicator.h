@@ -30,7 +30,6 @@ class Replicator {
   Task<> saved();
   // Returns once all that has been written to `sections` is on two disks, or on one if the catalog has no
   // more. Other nodes stand in for those that fail. Throws kUnavailable if that takes too long.
-  // It does not wait for full disks, or nobody could drop what fills them.
   Task<> require_saved(std::set<Section> sections);
 
  private:
@@ -46,7 +45,6 @@ class Replicator {
     std::set<SegmentId> due;
     uint64_t failed_after = 0;  // The number of events that had been written when it last failed.
     bool is_failing = false;
-    bool is_full = false;  // That was why it last failed.
     TaskScope sending;
   };
 
@@ -66,6 +64,7 @@ class Replicator {
   void trim_memory();
   SegmentId open_segment(Section section, std::string_view user, Timestamp now);
 
+  Task<> keep_spares();
   Task<> keep_scrubbing();
   Task<> keep_mending();
   // Returns whether all the keepers could be asked.

@@ -10,7 +10,18 @@ namespace {
 
 constexpr const char* kFolder = "audit";
 constexpr uint64_t kBlockBytes = 4096;
+// With less free than this, segments move to spare files, and leave the rest of the disk to the log.
 constexpr uint64_t kFreeBytesMin = 32 << 20;
+constexpr size_t kSpares = 48;
+constexpr uint64_t kSpareBytes =
+    kSegmentBytes + 2 * kBlockBytes;  // The last event may begin at the very end.
+
+// How many spares a section must leave to others. No flood of logins can then stop a change, and no other
+// user can stop the administrator who drops what fills the disk.
+size_t spares_kept_from(Section section) {
+  if (section == Section::kAdministration) return 0;
+  return section >= Section::kEdits ? kSpares / 2 : kSpares / 4 * 3;
+}
 
 // A user's run has this mark, 24 bits of the name's checksum, and 24 bits of the process's run.
 constexpr uint64_t kUserMark = 0x7573;
@@ -138,14 +149,12 @@ uint64_t Store::append(SegmentId id, uint64_t offset, const Bytes& events) {
   const Extent added = extent_of(events);
   if (added.bytes != events.size()) throw Error(sqlstate::kDamaged, "events for {} are damaged", path_of(id));
 
-  // So an administrator who drops what fills the disk leaves a row.
-  require_room(disk_, events.size(), id.section == Section::kAdministration ? 0 : kFreeBytesMin);
   if (inventory_->empty()) disk_.make_directory(kFolder);
-  // Also what is there already, since an earlier process may not have synced it.
-  const auto file = disk_.open(path_of(id), OpenMode::kWrite);
-  file->write(offset, events.view());
-  file->sync();
-  if (offset == 0) disk_.sync_directory(kFolder);
+  const bool has_room = in_spares_.contains(id) || disk_.free_bytes() >= events.size() + kFreeBytesMin;
+  const bool is_saved = (has_room && write_in_place(id, offset, events)) ||
+                        move_to_spare(id, offset, events) ||
+                        (id.section == Section::kAdministration && write_in_place(id, offset, events));
+  if (!is_saved) throw Error(sqlstate::kIo, "the disk has no room for {}", path_of(id));
   const uint64_t end = offset + events.size();
   if (end <= held) return held;
   (*inventory_)[id] = {end, added.written_at};
@@ -154,10 +163,43 @@ uint64_t Store::append(SegmentId id, uint64_t offset, const Bytes& events) {
     for (const SegmentId old : expired(*inventory_, section_bytes_)) {
       disk_.remove(path_of(old));
       inventory_->erase(old);
+      in_spares_.erase(old);
     }
   }
   return end;
 }
+
+bool Store::write_in_place(SegmentId id, uint64_t offset, const Bytes& events) {
+  try {
+    // Also what is there already, since an earlier process may not have synced it.
+    const auto file = disk_.open(path_of(id), OpenMode::kWrite);
+    file->write(offset, events.view());
+    file->sync();
+  } catch (const Error& error) {
+    if (is_disk_full(error)) return false;
+    throw;
+  }
+  if (offset == 0 || in_spares_.contains(id)) disk_.sync_directory(kFolder);
+  return true;
+}
+
+bool Store::move_to_spare(SegmentId id, uint64_t offset, const Bytes& events) {
+  const uint64_t held = inventory_->contains(id) ? inventory_->at(id).bytes : 0;
+  const Bytes earlier = held > 0 ? disk_.open(path_of(id), OpenMode::kRead)->read(0, held) : Bytes();
+  const std::optional<std::string> spare = spares_.take(spares_kept_from(id.section));
+  if (!spare) return false;
+  const auto file = disk_.open(*spare, OpenMode::kWrite);
+  file->write(0, earlier.view());
+  file->write(offset, events.view());
+  file->sync();
+  disk_.rename(*spare, path_of(id));
+  in_spares_.insert(id);
+  disk_.sync_directory(kFolder);
+  disk_.sync_directory(SpareFiles::kFolder);
+  return true;
+}
+
+void Store::allocate_spares() { spares_.fill(kSpares, kSpareBytes, 2 * kFreeBytesMin); }
 
 Bytes Store::read(SegmentId id) {
   if (!inventory().contains(id)) return {};

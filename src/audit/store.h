@@ -5,13 +5,16 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "audit/event.h"
-#include "base/disk.h"
+#include "base/spare_files.h"
 
 namespace millrace::audit {
 
 inline constexpr uint64_t kSectionBytes = 16 << 20;
+// A segment takes no further event once it is this long.
+inline constexpr size_t kSegmentBytes = 128 << 10;
 
 struct SegmentId {
   Section section{};
@@ -49,13 +52,21 @@ class Store {
   const Inventory& inventory();
   // Saves whole events, unless they would leave a gap. Returns how long the copy has become.
   uint64_t append(SegmentId id, uint64_t offset, const Bytes& events);
+  // Allocates the files in which segments are written while the disk is full, as far as there is room.
+  void allocate_spares();
   // Empty if there is no such segment. Throws kDamaged once, and from then on gives what precedes the damage.
   Bytes read(SegmentId id);
 
  private:
+  // Both return false if there is no room that the segment's section may use.
+  bool write_in_place(SegmentId id, uint64_t offset, const Bytes& events);
+  bool move_to_spare(SegmentId id, uint64_t offset, const Bytes& events);
+
   Disk& disk_;
   uint64_t section_bytes_;
   std::optional<Inventory> inventory_;  // Read at the first call.
+  SpareFiles spares_{disk_, "audit"};
+  std::set<SegmentId> in_spares_;  // Their files have room for all that they can get.
 };
 
 }  // namespace millrace::audit

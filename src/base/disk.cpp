@@ -1,6 +1,7 @@
 #include "base/disk.h"
 
 #include <filesystem>
+#include <system_error>
 
 #include "base/codec.h"
 
@@ -27,8 +28,14 @@ std::pair<uint32_t, Bytes> unseal(Bytes file, const std::string& path) {
 
 }  // namespace
 
-void require_room(Disk& disk, uint64_t bytes, uint64_t kept_bytes) {
-  if (disk.free_bytes() < bytes + kept_bytes) throw Error(sqlstate::kIo, "the disk has no room for it");
+void require_room(Disk& disk, uint64_t bytes, uint64_t kept_bytes, bool may_use_reserve) {
+  if (disk.free_bytes() + (may_use_reserve ? disk.reserved_bytes() : 0) < bytes + kept_bytes)
+    throw Error(sqlstate::kIo, "the disk has no room for it");
+}
+
+bool is_disk_full(const Error& error) {
+  return error.message().contains(std::generic_category().message(ENOSPC)) ||
+         error.message().contains(std::generic_category().message(EDQUOT));
 }
 
 void write_document(Disk& disk, const std::string& path, uint32_t version, std::string_view contents) {

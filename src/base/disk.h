@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "base/time.h"
 
 namespace millrace {
@@ -23,6 +24,10 @@ class File {
   virtual void expect_random_reads() const {}
   virtual void prefetch(uint64_t /*offset*/, size_t /*size*/) const {}
   virtual void write(uint64_t offset, std::string_view bytes) = 0;
+  // Has the file system set blocks aside for the first `bytes`, so that writing those needs no free room. It
+  // writes nothing, and leaves the size as it is.
+  virtual void allocate(uint64_t /*bytes*/) {}
+  virtual uint64_t allocated_bytes() const { return size(); }
   // Makes the contents durable. The name is durable only after Disk::sync_directory. After a failure, what
   // was unsynced may be readable and yet never reach the disk, whatever later syncs say, until it is written
   // again.
@@ -58,6 +63,11 @@ class Disk {
   virtual void remove(const std::string& path) = 0;
   virtual void sync_directory(const std::string& path) = 0;
   virtual uint64_t free_bytes() = 0;
+  // The reserve is room that the node has allocated, so that no other program can take it. It is not among
+  // the free bytes. See base/reserving_disk.h.
+  virtual uint64_t reserved_bytes() const { return 0; }
+  // Brings the reserve up to `bytes`, as far as there is room.
+  virtual void fill_reserve(uint64_t /*bytes*/) {}
   // How long the oldest unfinished read of a file has taken so far.
   virtual Duration read_delay() const { return {}; }
 
@@ -74,8 +84,10 @@ class Disk {
 };
 
 // Throws kIo unless `kept_bytes` would still be free after `bytes` more. A node stops if its log cannot be
-// written, so whatever writes much asks before each piece.
-void require_room(Disk& disk, uint64_t bytes, uint64_t kept_bytes);
+// written, so whatever writes much asks before each piece. Only work that frees room `may_use_reserve`.
+void require_room(Disk& disk, uint64_t bytes, uint64_t kept_bytes, bool may_use_reserve = false);
+// Whether a call has failed for lack of room. Its code is that of any failed call.
+bool is_disk_full(const Error& error);
 
 // Small files that are replaced whole, such as manifests: a format version, a checksum, then the contents.
 // Writing is atomic and durable on return.

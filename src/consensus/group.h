@@ -71,7 +71,9 @@ class Group {
   virtual bool is_alone() const = 0;
   // True while the log is full, but still takes the small commands that let data expire.
   virtual bool lives_on_reserve() const = 0;
-  // True while this node has no room even for those.
+  // Whether it then also takes larger ones, from a proposer without whose commands no data can expire.
+  virtual bool has_room_in_reserve() const = 0;
+  // True while this node has no room even for the small ones.
   virtual bool is_exhausted() const = 0;
   // The last entry applied, whether a command or one of the group's own.
   virtual LogIndex applied() const = 0;

@@ -29,6 +29,7 @@ constexpr Duration kTickSlack = Peers::kTickInterval / 5;
 // After a reboot, messages wait up to this long for a peer to hand the witness back. An answer under the new
 // lineage would get the old one struck out.
 constexpr Duration kDepositWait = 250ms;
+constexpr Duration kAllocationPause = 1s;
 constexpr Duration kStopPatience = 1s;  // For each answer.
 
 uint64_t disk_reserve_bytes(const HostOptions& options) { return options.log_bytes_max / 32; }
@@ -65,6 +66,7 @@ class Host::Impl {
     check_machine();
     note_whether_full(free_disk_bytes());
     tasks_.spawn(keep_ticking());
+    tasks_.spawn(keep_room_allocated());
   }
 
   Group& open(GroupId id, const GroupOptions& options, StateMachine& machine) {
@@ -356,10 +358,29 @@ class Host::Impl {
       if (services_.room != Room::kNone || log.oldest_segment() == nullptr)
         log.end_segment_older_than(options.file_age_max / 2);
       // Only whole segments are freed, so a larger one would use up the reserve.
-      if (services_.room == Room::kReserve) log.end_segment_larger_than(free_bytes / 4);
+      if (services_.room == Room::kReserve)
+        log.end_segment_larger_than((free_bytes + runtime.disk().reserved_bytes()) / 4);
+      log.set_disk_full(free_bytes < reserve_.bytes() / 32 && runtime.disk().reserved_bytes() > 0);
       if (may_release_oldest_segment()) tasks_.spawn(release_segments());
       note_whether_full(free_bytes);
       note_pressure();
+    }
+  }
+
+  // Half of the reserve is allocated, so it is there even if another program fills the disk. Whatever has
+  // been drawn from it comes back first when room is freed.
+  Task<> keep_room_allocated() {
+    Disk& disk = runtime.disk();
+    const uint64_t bytes = reserve_.bytes() / 2;
+    for (bool has_warned = false;; co_await sleep(runtime, kAllocationPause)) {
+      try {
+        if (disk.reserved_bytes() < bytes)
+          co_await offload(runtime, Priority::kFlush, [&disk, bytes] { disk.fill_reserve(bytes); });
+        if (log.lacks_room_for_starts()) co_await log.allocate_room_for_starts(bytes);
+      } catch (const Error& error) {
+        if (!is_disk_full(error) && !std::exchange(has_warned, true))
+          spdlog::warn("no room is held for a full disk: {}", error.message());
+      }
     }
   }
 
@@ -387,7 +408,7 @@ class Host::Impl {
     const bool oversized = log.bytes() > options.log_bytes_max + options.log_headroom_bytes;
     const bool stuck = oversized && !awaits_only_commits_;
     const bool full = stuck || free_bytes < reserve_.bytes();
-    reserve_.measure(free_bytes, full ? log.unsynced_bytes() : 0);
+    reserve_.measure(free_bytes + runtime.disk().reserved_bytes(), full ? log.unsynced_bytes() : 0);
     const bool was_full = is_full();
     const bool low = free_bytes < 2 * reserve_.bytes();
     services_.room = low ? Room::kLittle : Room::kEnough;

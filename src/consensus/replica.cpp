@@ -59,6 +59,12 @@ bool Replica::has_room() const {
          !is_full() && !lives_on_reserve();
 }
 
+bool Replica::has_room_in_reserve() const {
+  const uint64_t pending_bytes =
+      log_.bytes_between(std::min(log_.commit(), log_.synced()), log_.last_index());
+  return lives_on_reserve() && burdensome_command() == 0 && services_.reserve.holds_windows(pending_bytes);
+}
+
 bool Replica::lives_on_reserve() const {
   const Leadership* leadership = raft_.leadership();
   if (room() >= Room::kReserve) return room() == Room::kReserve;

@@ -50,6 +50,7 @@ class Replica final : public Group, private Surroundings {
   LogIndex next_index() const override { return log_.last_index() + 1; }
   LogIndex propose(Bytes command) override;
   bool has_room() const override;
+  bool has_room_in_reserve() const override;
   bool is_alone() const override {
     return raft_.members().voters.size() < 2 && raft_.members().last_loss != 0;
   }

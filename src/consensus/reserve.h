@@ -1,5 +1,6 @@
 // The last of a node's disk. It takes no new records, since a node whose log cannot be written stops. It is
-// spent on what frees the disk again: seals, cutoffs, and the records that were logged ahead of those.
+// spent on what frees the disk again: seals, cutoffs, saved windows, and the records that were logged ahead
+// of those.
 #pragma once
 
 #include <algorithm>
@@ -23,11 +24,17 @@ class Reserve {
   // Whether entries of that size fit. Many groups' records must leave room for seals and cutoffs, and those
   // for votes and the catalog.
   bool holds(uint64_t entry_bytes) const {
-    const uint64_t kept_bytes = entry_bytes <= bytes_ / 512 ? bytes_ / 64 : bytes_ / 4;
+    const uint64_t kept_bytes = entry_bytes <= small_bytes() ? bytes_ / 64 : bytes_ / 4;
     return left_bytes_ > kept_bytes + kCopies * entry_bytes;
+  }
+  // Whether a leader may log more saved windows, after `pending_bytes` that are not committed yet.
+  bool holds_windows(uint64_t pending_bytes) const {
+    return pending_bytes < small_bytes() && holds(4 * small_bytes());
   }
 
  private:
+  uint64_t small_bytes() const { return bytes_ / 512; }
+
   static constexpr uint64_t kCopies = 2;  // An entry is flushed before it leaves the log.
 
   uint64_t bytes_;

@@ -147,7 +147,9 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                                   write.replacements ? kAnswerWithin : timeout());
     Result<WriteRows::Reply> reply = co_await call;
     const Duration held = router.runtime().now() - sent_at;
-    if (write.replacements && held >= kBusyAfter && held < kAnswerWithin) busy_at = sent_at + held;
+    const bool is_stalled = reply && reply->is_stalled;
+    if (write.replacements && !is_stalled && held >= kBusyAfter && held < kAnswerWithin)
+      busy_at = sent_at + held;
     if (!reply) {
       in_doubt.insert(partitions.begin(), partitions.end());
       co_return std::unexpected(reply.error());
@@ -158,9 +160,10 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     if (reply->outcomes.size() != rows.size())
       co_return fail(sqlstate::kProtocolViolation, "a reply lacks rows");
     for (size_t i = 0; i < rows.size(); ++i) outcomes[rows[i]] = reply->outcomes[i];
-    if (!write.epoch || reply->epoch <= *write.epoch) co_return std::move(reply->redirected);
-    whole.epoch_needed = std::max(whole.epoch_needed.value_or(0), reply->epoch);
-    co_return Redirects();
+    whole.needs_audit |= reply->needs_audit;
+    const bool needs_epoch = write.epoch && reply->epoch > *write.epoch;
+    if (needs_epoch) whole.epoch_needed = std::max(whole.epoch_needed.value_or(0), reply->epoch);
+    co_return needs_epoch || reply->needs_audit ? Redirects() : std::move(reply->redirected);
   };
   const auto send_if_led = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
     std::erase_if(partitions, is_given_up);
@@ -218,7 +221,8 @@ Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& t
                              whole);
   };
   co_await deliver_half(0, half);
-  if (!whole.epoch_needed && router.runtime().now() < deadline) co_await deliver_half(half, rows.rows);
+  if (!whole.epoch_needed && !whole.needs_audit && router.runtime().now() < deadline)
+    co_await deliver_half(half, rows.rows);
 }
 
 }  // namespace

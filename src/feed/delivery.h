@@ -38,6 +38,10 @@ struct Delivery {
   partition::Deletions deleted_through;
   // A request to each of these may have taken effect without an answer, or may yet.
   std::set<partition::PartitionId> in_doubt;
+
+  Since<8> since_8;
+  // If set, rows are unacknowledged because they would correct records. See partition::CorrectionWatch.
+  bool needs_audit = false;
 };
 
 // Sends each node its share of `write`, and sends again whatever is unacknowledged, until `deadline`. Of two

@@ -64,6 +64,10 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
       if (outcomes[rows[i]] == Outcome::kUnacknowledged && !is_listed)
         left.push_back({partitions[rows[i]], {}});
     }
+    if (reply && reply->needs_audit) {
+      whole.needs_audit = true;
+      left.clear();
+    }
     if (!reply || !write.epoch || reply->epoch_needed <= write.epoch) co_return left;
     whole.epoch_needed = std::max(whole.epoch_needed, reply->epoch_needed);
     co_return partition::Redirects();
@@ -97,11 +101,18 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
   request.epoch = table->epoch;
   request.on_conflict.corrects &=
       table->options.version_column && router_.rpc().allows(caller, {Right::kUpdate, table->id});
+  const bool is_audited_by_sender = request.on_conflict.is_audited;
+  const std::optional<audit::Author> author =
+      request.on_conflict.corrects ? partition::author_of(router_.rpc(), caller) : std::nullopt;
+  partition::CorrectionWatch watch(router_, *table, author);
+  request.on_conflict.is_audited &= watch.is_audited();
   Party party(table->id, request.reading.view(), request.on_conflict);
   // Its own size does not count, or small requests would starve large ones.
   if (charge_.bytes() >= runtime.memory().limit_bytes() / 20 ||
-      (waiting_.contains(party) && waiting_[party].size() == kRequestsMax))
+      (waiting_.contains(party) && waiting_[party].size() == kRequestsMax)) {
+    co_await watch.finish({}, false);
     throw Error(sqlstate::kBusy, "this node has no room to relay more rows");
+  }
   const size_t bytes = request.rows.memory_bytes() + request.reading.size() +
                        partition::aside_bytes_of(request.spellings, request.reading);
   charge_.set(charge_.bytes() + bytes);
@@ -111,14 +122,14 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
   const std::shared_ptr<void> admitted =
       pacer_.admit(request.rows.rows, request.rows.rows * router_.branches(*table).node_count());
 
-  partition::CorrectionWatch watch(
-      router_.rpc(), *table,
-      request.on_conflict.corrects ? partition::author_of(router_.rpc(), caller) : std::nullopt);
   const Future<Result<RelayRows::Reply>> answer(runtime);
   std::vector<Passenger>& waiting = waiting_[party];
   waiting.push_back({std::move(request), answer});
   if (waiting.size() == 1) tasks_.spawn(depart(std::move(table), std::move(party)));
   RelayRows::Reply reply = or_throw(co_await answer);
+  reply.needs_audit &= std::ranges::count(reply.outcomes, Outcome::kUnacknowledged) > 0;
+  // This node audits a client's corrections, and the client only has to send them again.
+  if (is_audited_by_sender && std::exchange(reply.needs_audit, false)) co_await watch.announce();
   co_await watch.finish(reply.outcomes, !reply.in_doubt.empty());
   co_return reply;
 }
@@ -158,11 +169,14 @@ Task<> Relay::depart(partition::TablePtr table, Party party) {
                    .reading = passengers.front().request.reading,
                    .spellings = std::move(spellings),
                    .on_conflict = passengers.front().request.on_conflict};
-    const auto [outcomes, epoch_needed, deleted_through, in_doubt] =
+    Delivery delivery =
         co_await deliver(router_, table, std::move(write), runtime.now() + kPatience, Route::kDirect);
+    const std::vector<Outcome> outcomes = std::exchange(delivery.outcomes, {});
     for (auto end = outcomes.begin(); const Passenger& passenger : passengers) {
       const auto begin = std::exchange(end, end + static_cast<ptrdiff_t>(passenger.request.rows.rows));
-      passenger.answer.set(Delivery{{begin, end}, epoch_needed, deleted_through, in_doubt});
+      Delivery share = delivery;
+      share.outcomes.assign(begin, end);
+      passenger.answer.set(std::move(share));
     }
   } catch (const Error& error) {
     for (const Passenger& passenger : passengers) passenger.answer.set(std::unexpected(error));

@@ -2,26 +2,27 @@
 
 #include "column/flags.h"
 #include "feed/fields.h"
-#include "partition/routing/audit_notes.h"
 
 namespace millrace::feed {
 
 using partition::Outcome;
 
 Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin origin) {
-  std::optional<partition::CorrectionWatch> watch;
-  if (may_correct() && !write.aside_as) watch.emplace(router_.rpc(), *current_, terms_.author);
-  Delivery whole = co_await deliver_all(std::move(write), deadline, origin);
-  if (watch) co_await watch->finish(whole.outcomes, !whole.in_doubt.empty());
+  partition::CorrectionWatch watch(router_, *current_,
+                                   may_correct() && !write.aside_as ? terms_.author : std::nullopt);
+  Delivery whole = co_await deliver_all(std::move(write), deadline, origin, watch);
+  co_await watch.finish(whole.outcomes, !whole.in_doubt.empty());
   co_return std::move(whole.outcomes);
 }
 
-Task<Delivery> Sender::deliver_all(Shipment write, Instant deadline, Origin origin) {
+Task<Delivery> Sender::deliver_all(Shipment write, Instant deadline, Origin origin,
+                                   partition::CorrectionWatch& watch) {
   // A client reads under one definition for long, and would have each of its writes refused once.
   if (terms_.is_of_client && router_.table(current_->id)->epoch > current_->epoch)
     current_ = router_.table(current_->id);
   Route route =
       write.aside_as || terms_.is_restored || terms_.fencing_token ? Route::kDirect : Route::kCheapest;
+  write.on_conflict.is_audited = watch.is_audited();
   Delivery whole = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
   std::vector<Outcome>& outcomes = whole.outcomes;
   const auto rows_with = [&](Outcome outcome) {
@@ -31,6 +32,10 @@ Task<Delivery> Sender::deliver_all(Shipment write, Instant deadline, Origin orig
     Rows again;
     if (whole.epoch_needed && co_await renew(*whole.epoch_needed, deadline))
       again = rows_with(Outcome::kUnacknowledged);
+    if (whole.needs_audit && router_.runtime().now() < deadline && co_await watch.announce()) {
+      write.on_conflict.is_audited = true;
+      again = rows_with(Outcome::kUnacknowledged);
+    }
     withdraw_doubtful(write.rows, whole);
     if (terms_.keeps_conflicts_out) std::ranges::replace(outcomes, Outcome::kConflict, Outcome::kDuplicate);
     if (again.empty() && whole.deleted_through.empty()) co_return whole;
@@ -47,6 +52,7 @@ Task<Delivery> Sender::deliver_all(Shipment write, Instant deadline, Origin orig
         co_await deliver(router_, current_, as_of_now(std::move(rest), origin), deadline, route);
     for (size_t i = 0; i < again.size(); ++i) outcomes[again[i]] = later.outcomes[i];
     whole.epoch_needed = later.epoch_needed;
+    whole.needs_audit = later.needs_audit;
     whole.note(later.deleted_through, later.in_doubt);
   }
 }
@@ -81,7 +87,9 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   if (goes_by_name || terms_.named_fields || goes_by_zone) write.epoch = current_->epoch;
   write.is_restored = terms_.is_restored;
   write.fencing_token = terms_.fencing_token;
-  write.on_conflict = {may_correct(), terms_.revives, !terms_.keeps_conflicts_out};
+  write.on_conflict.corrects = may_correct();
+  write.on_conflict.revives = terms_.revives;
+  write.on_conflict.sets_aside = !terms_.keeps_conflicts_out;
   if (!terms_.named_fields) return write;
   if (current_->options.column_of_fields() && !write.unparsed()) write.reading = reading_of(origin).pack();
   if (current_ == read_under_) return write;

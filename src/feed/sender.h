@@ -4,6 +4,7 @@
 #include "base/actor.h"
 #include "feed/delivery.h"
 #include "format/readers/field_reading.h"
+#include "partition/routing/audit_notes.h"
 
 namespace millrace::feed {
 
@@ -52,7 +53,8 @@ class Sender {
   Task<std::vector<partition::Outcome>> send(Shipment write, Instant deadline, Origin origin);
 
  private:
-  Task<Delivery> deliver_all(Shipment write, Instant deadline, Origin origin);
+  Task<Delivery> deliver_all(Shipment write, Instant deadline, Origin origin,
+                             partition::CorrectionWatch& watch);
   bool may_correct() const { return !terms_.may_correct || terms_.may_correct(); }
   void withdraw_doubtful(const Batch& rows, Delivery& delivery) const;
   Shipment as_of_now(Shipment write, Origin origin) const;

@@ -69,16 +69,33 @@ void note(audit::Log& log, const ClientEvent& event) {
   }
 }
 
+audit::Action action_on(const audit::Log& log, partition::TableId table, std::string name,
+                        const audit::Author& author) {
+  return {std::move(name), log.state()->name_of(table).value_or(""), author.detail};
+}
+
 void count(audit::Log& log, const audit::Author& author, std::string action, partition::TableId table,
            audit::Outcome outcome) {
-  log.fold(audit::Section::kEdits, author.actor,
-           {std::move(action), log.state()->name_of(table).value_or(""), author.detail}, outcome, "");
+  log.fold(audit::Section::kEdits, author.actor, action_on(log, table, std::move(action), author), outcome,
+           "");
+}
+
+// Gives the error unless all rows of edits are on two disks.
+Task<std::optional<Error>> save_edits(audit::Log& log) {
+  const std::set sections{audit::Section::kEdits};
+  try {
+    co_await log.require_saved(sections);
+  } catch (const Error& error) {
+    co_return error;
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace
 
 Auditing::Auditing(Node& node, audit::RunOnDisk run_on_disk, Duration scrub_every)
     : log(node.rpc, node.catalog, std::move(run_on_disk), {.scrub_every = scrub_every}) {
+  using partition::AnnounceCorrections;
   using partition::NoteCorrection;
   using partition::NoteRequest;
   handlers_ = {
@@ -96,14 +113,16 @@ Auditing::Auditing(Node& node, audit::RunOnDisk run_on_disk, Duration scrub_ever
           }),
       node.rpc.serve<NoteRequest>([this](Caller /*caller*/, NoteRequest note) -> Task<NoteRequest::Reply> {
         count(log, note.author, note.action, note.table, audit::Outcome::kUnknown);
-        const std::set sections{audit::Section::kEdits};
-        try {
-          co_await log.require_saved(sections);
-        } catch (const Error& error) {
-          co_return error;
-        }
-        co_return std::nullopt;
+        co_return co_await save_edits(log);
       }),
+      node.rpc.serve<AnnounceCorrections>(
+          [this](Caller /*caller*/, AnnounceCorrections note) -> Task<AnnounceCorrections::Reply> {
+            const Duration lasts = log.announce(audit::Section::kEdits, note.author.actor,
+                                                action_on(log, note.table, kCorrect, note.author)) -
+                                   log.runtime().now();
+            if (co_await save_edits(log)) co_return std::nullopt;
+            co_return lasts;
+          }),
   };
   node.catalog.wrap_commands(
       [this, &node](const Caller& caller, const catalog::Administer& request, Task<> change) {

@@ -90,11 +90,8 @@ class PosixFile final : public File {
     fcntl(direct_.emplace(path_, flags_of(mode)).number(), F_SETFL, O_DIRECT);
   }
 
-  uint64_t size() const override {
-    struct stat status{};
-    if (fstat(cached_.number(), &status) != 0) throw_io_error("measure", path_);
-    return status.st_size;
-  }
+  uint64_t size() const override { return status().st_size; }
+  uint64_t allocated_bytes() const override { return status().st_blocks * S_BLKSIZE; }
 
   Bytes read(uint64_t offset, size_t size) const override {
     // Replaying a log through the page cache would fill gigabytes of it with what is never read again.
@@ -132,11 +129,26 @@ class PosixFile final : public File {
     }
   }
 
+  void allocate(uint64_t bytes) override {
+    while (fallocate(cached_.number(), FALLOC_FL_KEEP_SIZE, 0, bytes) != 0) {
+      if (errno != EINTR) throw_io_error("allocate", path_);
+    }
+    // ZFS reports success, and allocates nothing.
+    if (allocated_bytes() < bytes)
+      throw Error(sqlstate::kIo, "cannot allocate {}: its file system does not do that", path_);
+  }
+
   void sync() override {
     if (fdatasync(cached_.number()) != 0) throw_io_error("sync", path_);
   }
 
  private:
+  struct stat status() const {
+    struct stat found{};
+    if (fstat(cached_.number(), &found) != 0) throw_io_error("measure", path_);
+    return found;
+  }
+
   std::shared_ptr<RunningReads> reads_;
   std::string path_;
   Descriptor cached_;

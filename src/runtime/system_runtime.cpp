@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/log.h"
+#include "base/reserving_disk.h"
 #include "runtime/cpu_meter.h"
 #include "runtime/posix_disk.h"
 #include "runtime/post_queue.h"
@@ -55,7 +56,8 @@ struct SystemRuntime::Parts {
         memory(options.memory_bytes > 0 ? options.memory_bytes : usable_memory_bytes() / 2),
         network(make_tcp_network(io, posts, metrics, options.network)) {
     if (!options.data_directory.empty())
-      disk = open_posix_disk(options.data_directory, network->self(), options.witness_directory);
+      disk =
+          with_reserve(open_posix_disk(options.data_directory, network->self(), options.witness_directory));
     if (options.network.listen.empty()) return;
     posts.pauses().start();
     vm_clock.emplace();

@@ -1,6 +1,7 @@
 // One file of a simulated disk.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -18,6 +19,8 @@ class Inode {
   const std::string& bytes() const { return bytes_; }
   bool can_read(uint64_t offset, uint64_t size) const;
   void write(uint64_t offset, std::string_view bytes);
+  void allocate(uint64_t bytes) { allocated_bytes_ = std::max(allocated_bytes_, bytes); }
+  uint64_t allocated_bytes() const { return std::max<uint64_t>(allocated_bytes_, bytes_.size()); }
   void sync();
   // As in Linux, what was unsynced stays readable but is taken for clean: no later sync writes it.
   void fail_sync();
@@ -43,6 +46,7 @@ class Inode {
   static void for_each_sector(const Undo& undo, Visit visit);
 
   std::string bytes_;
+  uint64_t allocated_bytes_ = 0;
   uint64_t synced_size_ = 0;
   std::vector<Undo> unsynced_;
   std::map<uint64_t, std::string> abandoned_;  // By sector: what the disk has instead.

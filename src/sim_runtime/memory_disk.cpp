@@ -14,7 +14,7 @@ std::string normal(const std::string& path) {
 }
 
 [[noreturn]] void throw_failure() { throw Error(sqlstate::kIo, "input/output error"); }
-[[noreturn]] void throw_no_space() { throw Error(sqlstate::kIo, "no space left on device"); }
+[[noreturn]] void throw_no_space() { throw Error(sqlstate::kIo, "No space left on device"); }
 
 class MemoryFile final : public File {
  public:
@@ -35,13 +35,21 @@ class MemoryFile final : public File {
     const Fate fate = disk_.decide(path_, true);
     if (fate == Fate::kFails) throw_failure();
     const uint64_t end = offset + bytes.size();
-    const uint64_t end_max = end > size() ? size() + disk_.free_bytes() : end;
+    const uint64_t end_max = end > allocated_bytes() ? allocated_bytes() + disk_.free_bytes() : end;
     const uint64_t fitting = std::clamp(end_max, offset, end) - offset;
     const std::string_view written = bytes.substr(0, fate == Fate::kFailsLate ? fitting / 2 : fitting);
     if (!written.empty()) inode_->write(offset, written);
     if (fate == Fate::kFailsLate) throw_failure();
     if (fitting < bytes.size()) throw_no_space();
   }
+
+  void allocate(uint64_t bytes) override {
+    if (disk_.decide(path_, true) != Fate::kSucceeds) throw_failure();
+    if (bytes > allocated_bytes() + disk_.free_bytes()) throw_no_space();
+    inode_->allocate(bytes);
+  }
+
+  uint64_t allocated_bytes() const override { return inode_->allocated_bytes(); }
 
   void sync() override {
     const Fate fate = disk_.decide(path_, true);

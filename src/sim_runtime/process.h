@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/reserving_disk.h"
 #include "sim_runtime/machine.h"
 #include "sim_runtime/processor.h"
 
@@ -40,7 +41,7 @@ class Process final : public Runtime, private Network {
   size_t worker_count() const override { return machine_.options_.workers; }
   void halt(std::string_view why) override;
   Network& network() override { return *this; }
-  Disk& disk() override { return *disk_; }
+  Disk& disk() override { return *reserving_disk_; }
   MemoryBudget& memory() override { return memory_; }
   Metrics& metrics() override { return metrics_; }
 
@@ -71,6 +72,7 @@ class Process final : public Runtime, private Network {
   Address self_;
   Instant origin_;
   std::shared_ptr<MemoryDisk> disk_;
+  std::unique_ptr<Disk> reserving_disk_ = with_reserve(disk_);
   MemoryBudget memory_;
   Metrics metrics_;
   Metrics::Value& messages_sent_ = metrics_["network_sent_messages_total"];

@@ -56,7 +56,7 @@ void Volume::lose_power(Random& random) {
 
 uint64_t Volume::used_bytes() const {
   uint64_t used = 0;
-  for (const auto& [path, inode] : files_) used += inode->bytes().size();
+  for (const auto& [path, inode] : files_) used += inode->allocated_bytes();
   return used;
 }
 

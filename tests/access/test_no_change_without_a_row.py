@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.logins import basic
 from harness.shims import form_with_shims, set_shims
+from harness.small_disks import await_reserve
 from harness.staff import Staff
 
 
@@ -44,32 +44,19 @@ def test_an_administrator_drops_what_fills_the_disks(make_cluster: Callable[...,
                for node in cluster.nodes) >= 2
 
 
-def drop_on_full_disks(cluster: Cluster) -> Staff:
-    form_with_shims(cluster)
+def test_the_row_of_a_change_on_full_disks_outlives_a_crash(make_cluster: Callable[..., Cluster]) -> None:
+    form_with_shims(cluster := make_cluster())
     staff = Staff(cluster)
+    for node in cluster.nodes:
+        await_reserve(node.data)
     set_shims(cluster.nodes, "free_bytes", 1)
     eventually(lambda: staff.refusal("DROP TABLE IF EXISTS places") is None, 30)
-    return staff
-
-
-def test_a_change_on_full_disks_gets_its_row_once_there_is_room(make_cluster: Callable[..., Cluster]) -> None:
-    staff = drop_on_full_disks(cluster := make_cluster())
-    set_shims(cluster.nodes, "free_bytes", 1 << 40)
-    eventually(lambda: any(b"DROP TABLE" in path.read_bytes() for path in cluster[1].data.glob("audit/*")))
-    assert staff.audited("outcome", "action = 'DROP TABLE' AND outcome = 'ok'")
-
-
-@known_issue("N2: a row that full disks have refused is lost with its node")
-def test_the_row_of_a_change_on_full_disks_outlives_a_crash(make_cluster: Callable[..., Cluster]) -> None:
-    staff = drop_on_full_disks(cluster := make_cluster())
     cluster[0].kill()
     set_shims(cluster.nodes, "free_bytes", 1 << 40)
     cluster[0].start()
     login = basic("root", "root")
     eventually(lambda: cluster[0].http("/v1/sql", "TABLE millrace.audit_log", login).status == 200)
-    rows = staff.audited("outcome", "action = 'DROP TABLE'")
-    with where_it_shows():
-        assert rows
+    assert staff.audited("outcome", "action = 'DROP TABLE' AND outcome = 'ok'")
 
 
 def test_a_correction_by_version_has_a_row(cluster: Cluster, tmp_path: Path) -> None:
@@ -87,3 +74,26 @@ def test_a_correction_by_version_has_a_row(cluster: Cluster, tmp_path: Path) -> 
     assert staff.run("SELECT version FROM t") == [(4,)]
     assert set(staff.audited("user_name, port, object", "action = 'CORRECT' AND outcome = 'ok'")) == {
         ("ann", port, "t") for port in ("sql", "http", "listen")}
+    assert staff.audited("outcome", "action = 'CORRECT' AND outcome <> 'ok'") == []
+
+
+def test_a_correction_waits_for_its_row_and_a_new_record_does_not(cluster: Cluster, tmp_path: Path) -> None:
+    staff = Staff(cluster)
+    staff.run("""CREATE TABLE t (ts timestamptz PRIMARY KEY, version bigint NOT NULL)
+                 WITH (event_time = ts, version_column = version, partitions = 1)""")
+    for node in cluster.nodes:
+        eventually(lambda: any(b"CREATE TABLE" in path.read_bytes() for path in node.data.glob("audit/*")))
+        (node.data / "audit").rename(node.data / "away")
+    staff.run("INSERT INTO t VALUES ('2025-01-01Z', 1), ('2025-01-02Z', 1)")
+    (tmp_path / "t.csv").write_text("ts,version\n2025-01-02T00:00:00Z,2\n")
+    cluster.command_environment = {"MILLRACE_USER": "root", "MILLRACE_PASSWORD": "root"}
+    with ThreadPoolExecutor() as pool:
+        feed = pool.submit(cluster.run, "feed", "t", tmp_path / "t.csv")
+        refusal = staff.refusal("INSERT INTO t VALUES ('2025-01-01Z', 2)")
+        versions = staff.run("SELECT version FROM t")
+        for node in cluster.nodes:
+            (node.data / "away").rename(node.data / "audit")
+        feed.result()
+    assert (refusal, versions) == ("57P03", [(1,), (1,)])
+    staff.run("INSERT INTO t VALUES ('2025-01-01Z', 2)")
+    assert staff.run("SELECT version FROM t") == [(2,), (2,)]

@@ -49,6 +49,13 @@ static int sync_as_set(long call, int file) {
 int fsync(int file) { return sync_as_set(SYS_fsync, file); }
 int fdatasync(int file) { return sync_as_set(SYS_fdatasync, file); }
 
+// With SHIM_NO_RESERVE set, the file system is one that cannot allocate ahead.
+int fallocate(int file, int mode, off_t offset, off_t size) {
+  if (mode == 0 || !getenv("SHIM_NO_RESERVE")) return (int)syscall(SYS_fallocate, file, mode, offset, size);
+  errno = EOPNOTSUPP;
+  return -1;
+}
+
 int fstatvfs(int file, struct statvfs* info) {
   const int result = fstatvfs64(file, (struct statvfs64*)info);
   const int64_t free_bytes = settings->free_bytes;

@@ -38,6 +38,8 @@ def test_a_backup_goes_on(full: Cluster, tmp_path: Path) -> None:
 def outrun(make_cluster: Callable[..., Cluster]) -> Cluster:
     """The table's clock has room, and has moved the watermark past what the full partitions have logged."""
     cluster = make_cluster(6)
+    for node in cluster.nodes:
+        node.environment["SHIM_NO_RESERVE"] = "1"   # Or they would go on logging seals.
     form_with_shims(cluster)
     node = cluster[0]
     node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))

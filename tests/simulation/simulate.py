@@ -21,9 +21,7 @@ BATCH_SECONDS_MAX = 2400
 
 # The seeds that show a known issue, with its id and its failure. Each must fail in just that way. A change
 # that shifts a seed's schedule may take it off this list, but only a fix takes its issue off the README's.
-EXPECTED_FAILURES = {
-    582: ("sim-16", "version 2 of meter 3 at 15.09655 in readings was not saved, and is in the table"),
-}
+EXPECTED_FAILURES: dict[int, tuple[str, str]] = {}
 
 # A run of this many seeds must reach each of these, or it has stopped testing what it is meant to.
 COVERAGE_SEEDS = 1000

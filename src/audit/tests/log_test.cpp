@@ -238,5 +238,38 @@ TEST(AuditSegmentTest, AnyCutOrFlippedBitLeavesJustTheEventsBeforeIt) {
   }
 }
 
+TEST_F(AuditLogTest, AnAnnouncedRowIsUnknownUntilItCountsASuccess) {
+  Log& log = nodes[0]->log;
+  const Instant closes = log.announce(Section::kEdits, {"ann"}, {"CORRECT", "t"});
+  EXPECT_EQ(rows().columns[kOutcome].string(0), "unknown");
+  for (int i = 0; i < 3; ++i) log.fold(Section::kEdits, {"ann"}, {"CORRECT", "t"}, Outcome::kOk, "");
+  EXPECT_EQ(log.announce(Section::kEdits, {"ann"}, {"CORRECT", "t"}), closes);
+  const Batch counted = rows();
+  ASSERT_EQ(counted.rows, 1);
+  EXPECT_EQ(counted.columns[kOutcome].string(0), "ok");
+  EXPECT_EQ(counted.columns[kCount].as<int64_t>()[0], 3);
+}
+
+TEST_F(AuditLogTest, FullDisksRefuseAUsersChangeBeforeAnAdministrators) {
+  change(0, "before");
+  world.run_for(1s);
+  for (sim::Machine* machine : machines) machine->disk_faults.capacity_bytes = machine->volume().used_bytes();
+  // Each user's segment takes a spare file.
+  size_t users = 0;
+  for (; users < 100; ++users) {
+    Attempt edit(nodes[0]->log, {std::to_string(users)}, {"UPDATE"}, true);
+    try {
+      world.run(Attempt::begin_all({&edit}));
+    } catch (const Error&) {
+      break;
+    }
+  }
+  EXPECT_EQ(users, 24);
+  change(0, "ann's segment is moved");
+  for (sim::Machine* machine : machines) machine->lose_power();
+  for (size_t node = 0; node < kNodes; ++node) start(node);
+  EXPECT_EQ(rows().rows, 2 + users);
+}
+
 }  // namespace
 }  // namespace millrace::audit

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/spare_files.h"
 #include "catalog/protocol.h"
 #include "catalog/replication/identity.h"
 
@@ -67,7 +68,7 @@ Task<> set_aside_to_rejoin(Runtime& runtime, std::vector<Address> join) {
 void finish_setting_aside(Disk& disk) {
   if (!disk.exists(kUnfinished)) return;
   for (const std::string& name : disk.list("")) {
-    if (!name.starts_with(kPrefix) && name != "lost+found")
+    if (!name.starts_with(kPrefix) && name != "lost+found" && name != SpareFiles::kFolder)
       disk.rename(name, fmt::format("{}/{}", kUnfinished, name));
   }
   disk.sync_directory(kUnfinished);

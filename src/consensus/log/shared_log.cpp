@@ -14,6 +14,7 @@ constexpr Duration kWriteRemembered = 30s;
 
 // A frame stops taking entries at this size.
 constexpr size_t kFrameBytes = 8 << 20;
+constexpr uint64_t kAheadBytes = 1 << 20;
 constexpr Duration kRetryPause = 100ms;
 // A node that has logged nothing for this long stops, so that its replicas can be made again elsewhere.
 constexpr Duration kFailingTimeMax = 5min;
@@ -34,6 +35,7 @@ struct SharedLog::WriteJob {
   Witness witness;
   std::string reused_path;    // A spare to start the segment from.
   std::string released_path;  // A segment to make a spare of.
+  bool allocates_ahead = false;
   bool is_written = false;
   bool is_in_doubt = false;
 
@@ -42,12 +44,15 @@ struct SharedLog::WriteJob {
   void run(Disk& disk) {
     if (!file) {
       rename_if_there(disk, reused_path, path);
+      // Otherwise a crash could leave the segment among the spare files as well.
+      if (reused_path.starts_with(SpareFiles::kFolder)) disk.sync_directory(SpareFiles::kFolder);
       std::shared_ptr<File> opened = disk.open(path, OpenMode::kDirect);
       on_device([&] { disk.sync_directory(kLogDirectory); });
       file = std::move(opened);
     }
     if (!is_written) {
       on_device([&] { file->write(offset, frame.view()); });
+      if (allocates_ahead) allocate_ahead();
       on_device([&] { file->sync(); });
       disk.write_witness(to_bytes(witness).view());
       is_written = true;
@@ -55,6 +60,15 @@ struct SharedLog::WriteJob {
     if (released_path.empty()) return;
     rename_if_there(disk, released_path, released_path + kSpareSuffix);
     on_device([&] { disk.sync_directory(kLogDirectory); });
+  }
+
+  // Keeps for the log what the disk's reserve has just given up, before another program takes it.
+  void allocate_ahead() const {
+    try {
+      file->allocate(offset + frame.size() + kAheadBytes);
+    } catch (const Error&) {
+      return;  // The next write draws on the reserve again.
+    }
   }
 
   void on_device(const auto& call) {
@@ -73,6 +87,7 @@ SharedLog::SharedLog(Runtime& runtime, uint64_t segment_bytes, std::function<voi
     : runtime_(runtime),
       segment_bytes_(segment_bytes),
       on_synced_(std::move(on_synced)),
+      room_for_starts_(std::make_shared<SpareFiles>(runtime.disk(), "log")),
       written_(runtime),
       syncs_(runtime.metrics()["log_syncs_total"]),
       bytes_written_(runtime.metrics()["log_written_bytes_total"]),
@@ -90,8 +105,16 @@ SharedLog::SharedLog(Runtime& runtime, uint64_t segment_bytes, std::function<voi
   for (Segment& segment : segments_) segment.started_at = runtime.now();
   start_segment();
   WriteJob job = prepare_write();
+  if (runtime.disk().free_bytes() < segment_bytes_) job.reused_path = room_for_starts_->take().value_or("");
   job.run(runtime.disk());
   finish_write(job);
+}
+
+Task<> SharedLog::allocate_room_for_starts(uint64_t kept_bytes) {
+  const auto fill = [files = room_for_starts_, bytes = segment_bytes_ / kStarts, kept_bytes] {
+    files->fill(kStarts, bytes, kept_bytes);
+  };
+  co_await offload(runtime_, Priority::kFlush, fill);
 }
 
 void SharedLog::take_lineage(Lineage lineage) {
@@ -302,6 +325,7 @@ SharedLog::WriteJob SharedLog::prepare_write() {
     job.reused_path = std::move(spares_.back().path);
     spares_.pop_back();
   }
+  job.allocates_ahead = is_disk_full_;
   job.offset = head.bytes;
   job.frame = frame_.finish(head.name.salt, ++sequence_, segments_.front().first_sequence);
   job.witness = {node_.lineage, sequence_};

@@ -5,6 +5,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "base/async.h"
+#include "base/spare_files.h"
 #include "consensus/log/replay.h"
 #include "consensus/log/sync_pacer.h"
 
@@ -56,6 +57,13 @@ class SharedLog {
 
   uint64_t bytes() const;
   uint64_t unsynced_bytes() const;
+  // Every start begins a segment, so one segment's room is held for starts on a full disk, in a few parts.
+  bool lacks_room_for_starts() const {
+    return room_for_starts_->bytes() < segment_bytes_ / kStarts * kStarts;
+  }
+  Task<> allocate_room_for_starts(uint64_t kept_bytes);
+  // While the file system has next to no room, the log allocates a little ahead of its writes.
+  void set_disk_full(bool is_full) { is_disk_full_ = is_full; }
   // Removes a released segment that has not been reused for a while. Call it regularly.
   void trim_spares(bool short_of_room);
   // Starts a new segment if the present one is that old, so that a quiet log can let go of it too.
@@ -89,6 +97,8 @@ class SharedLog {
   };
   struct WriteJob;
 
+  static constexpr size_t kStarts = 4;
+
   void start_segment();
   bool witness_vouches_for(const LogContents& contents);
   Task<> run_write();
@@ -104,6 +114,7 @@ class SharedLog {
   Runtime& runtime_;
   uint64_t segment_bytes_;
   std::function<void(GroupId)> on_synced_;
+  std::shared_ptr<SpareFiles> room_for_starts_;
   NodeRecord node_;
   std::map<GroupId, GroupLog> groups_;
   std::deque<Segment> segments_;
@@ -114,6 +125,7 @@ class SharedLog {
   bool was_vouched_for_ = false;
   std::optional<Witness> found_without_witness_;
   bool closed_ = false;
+  bool is_disk_full_ = false;
 
   // For the next frame.
   boost::container::flat_map<GroupId, uint64_t> changed_;  // With the bytes that wait.

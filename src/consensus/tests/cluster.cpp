@@ -1,5 +1,7 @@
 #include "consensus/tests/cluster.h"
 
+#include "base/spare_files.h"
+
 #include <fmt/format.h>
 
 namespace millrace::consensus {
@@ -19,7 +21,10 @@ Cluster::Cluster(ClusterOptions options)
     : world(options.seed), options_(options), hosts_(options.nodes), ledgers_(options.nodes) {
   for (uint32_t group = 0; group < options.groups; ++group)
     placements_.push_back({founders(group), {}, {0, 1, 2}});
-  for (size_t node = 0; node < options.nodes; ++node) world.add_node(address(node));
+  for (size_t node = 0; node < options.nodes; ++node) {
+    sim::Machine& added = world.add_node(address(node));
+    if (!options.allocates_ahead) added.disk_faults.unwritable_prefix = SpareFiles::kFolder;
+  }
   for (size_t node = 0; node < options.nodes; ++node) start_host(node);
   for (size_t node = 0; node < 3 && options.knows_founders; ++node)
     first_lineages_[address(node)] = host(node).lineage();

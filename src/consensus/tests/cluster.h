@@ -15,6 +15,7 @@ struct ClusterOptions {
   uint32_t groups = 1;
   bool knows_founders = true;  // Their lineages.
   HostOptions host{.log_bytes_max = 256 << 10, .segment_bytes = 32 << 10};
+  bool allocates_ahead = true;  // Turn it off for disks that are smaller than what a node would allocate.
 };
 
 class Cluster {

@@ -106,7 +106,7 @@ TEST(PushingBack, AFollowerShortOfMemoryTakesNoMoreThanItHasStored) {
 }
 
 TEST(PushingBack, ALeaderWithLittleDiskHandsOverAndStillFollows) {
-  Cluster cluster({.host = {}});
+  Cluster cluster({.host = {}, .allocates_ahead = false});
   ASSERT_TRUE(cluster.converge());
   cluster.machine(0).disk_faults.capacity_bytes = 200 << 20;
   cluster.world.run_for(10s);
@@ -116,7 +116,7 @@ TEST(PushingBack, ALeaderWithLittleDiskHandsOverAndStillFollows) {
 }
 
 TEST(PushingBack, AFollowerStopsShortOfAFullDiskAndResumesWhenThereIsRoom) {
-  Cluster cluster({.host = {}});
+  Cluster cluster({.host = {}, .allocates_ahead = false});
   ASSERT_TRUE(cluster.converge());
   cluster.machine(2).disk_faults.capacity_bytes = 200 << 10;
   cluster.world.run_for(1s);
@@ -128,7 +128,7 @@ TEST(PushingBack, AFollowerStopsShortOfAFullDiskAndResumesWhenThereIsRoom) {
 
 // The leader has logged what its followers turn out to have no room for.
 TEST(PushingBack, FullFollowersTakeWhatStandsBeforeASmallCommand) {
-  Cluster cluster({.host = {}});
+  Cluster cluster({.host = {}, .allocates_ahead = false});
   ASSERT_TRUE(cluster.converge());
   for (const size_t node : {1, 2}) cluster.machine(node).disk_faults.capacity_bytes = 100 << 20;
   ASSERT_TRUE(
@@ -144,7 +144,7 @@ TEST(PushingBack, FullFollowersTakeWhatStandsBeforeASmallCommand) {
 
 TEST(PushingBack, ManyGroupsDoNotUseUpTheReserve) {
   constexpr uint32_t kGroups = 30;
-  Cluster cluster({.groups = kGroups, .host = {}});
+  Cluster cluster({.groups = kGroups, .host = {}, .allocates_ahead = false});
   ASSERT_TRUE(cluster.converge());
   cluster.machine(2).kill();
   cluster.machine(1).disk_faults.capacity_bytes = 60 << 20;
@@ -157,10 +157,25 @@ TEST(PushingBack, ManyGroupsDoNotUseUpTheReserve) {
 }
 
 TEST(PushingBack, SmallCommandsDoNotUseUpTheReserve) {
-  Cluster cluster({.host = {}});
+  Cluster cluster({.host = {}, .allocates_ahead = false});
   ASSERT_TRUE(cluster.converge());
   for (size_t node = 0; node < 3; ++node) cluster.machine(node).disk_faults.capacity_bytes = 6 << 20;
   for (int seal = 0; seal < 3000; ++seal) ASSERT_TRUE(cluster.write("a seal")) << seal;
+}
+
+TEST(PushingBack, TheReserveOutlastsAnotherProgramThatFillsTheDisks) {
+  Cluster cluster({.host = {}});
+  ASSERT_TRUE(cluster.converge());
+  cluster.world.run_for(1s);
+  for (int starts = 0; starts < 6; ++starts) {
+    for (size_t node = 0; node < 3; ++node) {
+      sim::Machine& machine = cluster.machine(node);
+      machine.kill();
+      machine.disk_faults.capacity_bytes = machine.volume().used_bytes();
+      cluster.start(node);
+    }
+    for (int seal = 0; seal < 500; ++seal) ASSERT_TRUE(cluster.write("a seal", 0, 15s)) << starts;
+  }
 }
 
 void expect_snapshots_one_at_a_time(uint64_t seed) {
@@ -190,7 +205,7 @@ TEST(PushingBack, SnapshotsThatFitOnlyOneAtATimeDoNotFillTheDisk) {
 
 TEST(PushingBack, ARebootedReplicaIsRecognisedThoughAnotherIsFull) {
   for (const size_t rebooted : {0, 1}) {  // The leader, and a follower.
-    Cluster cluster({.host = {}});
+    Cluster cluster({.host = {}, .allocates_ahead = false});
     ASSERT_TRUE(cluster.converge());
     cluster.machine(2).disk_faults.capacity_bytes = 10 << 20;
     cluster.world.run_for(1s);

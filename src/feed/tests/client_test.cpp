@@ -6,6 +6,7 @@
 #include "column/builder.h"
 #include "column/frame_writer.h"
 #include "consensus/protocol.h"
+#include "feed/edit.h"
 #include "feed/relay.h"
 #include "lsm/rows/keys.h"
 #include "partition/clock/client.h"
@@ -471,6 +472,58 @@ TEST_F(FeedTest, RestatingMovesTheFirstLateRecordOfEachKey) {
 
   EXPECT_THAT(write({{1, 10, 1}, {4, 30}}), ElementsAre(kDuplicate, kLate));
   EXPECT_THAT(aside_reasons(), UnorderedElementsAre("conflict", "late", "late"));
+}
+
+// A restatement whose leader cannot read the rows that were set aside.
+class FailedRestatement : public FeedTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(FailedRestatement, GoesOnByItselfAndTakesNoRecordThatWasLateAfterItsCall) {
+  world_.run(partition::seal(*router_, 1, at(100)));
+  ASSERT_THAT(write(all_meters(10)), Each(kLate));
+  world_.run_for(5min);  // They are flushed.
+  for (const Address& node : table_->clock) world_.machine(node).disk_faults.read_failure_chance = 1;
+  EXPECT_THROW(world_.run(partition::restate(*router_, 1, {at(0), at(50)})), Error);
+  ASSERT_THAT(write(all_meters(20)), Each(kLate));
+
+  for (const Address& node : table_->clock) world_.machine(node).disk_faults.read_failure_chance = 0;
+  if (const bool leaders_change = GetParam(); leaders_change) {
+    for (const Address& node : table_->clock) start(world_.machine(node));
+  }
+  world_.run_for(1min);
+  EXPECT_EQ(stored({at(10), at(11)}), 100);
+  EXPECT_EQ(stored({at(20), at(21)}), 0);
+  EXPECT_THAT(aside_reasons(), testing::SizeIs(100));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutNewLeaders, FailedRestatement, testing::Bool());
+
+class StalledLeader : public FeedTest {
+ protected:
+  // Deletes a record of the partition that a:1 leads, once `fault` has struck the other two nodes.
+  EditOutcome edit_after(const std::function<void(sim::DiskFaults&, uint64_t used_bytes)>& fault) {
+    EXPECT_THAT(write(all_meters(10)), Each(kSaved));
+    const Batch all = batch_of(*table_, all_meters(10));
+    const std::vector<partition::PartitionId> partitions = partitions_of(*table_, all, false);
+    const size_t row = std::ranges::find(partitions, 0) - partitions.begin();
+    for (const Address node : {"b:1", "c:1"})
+      fault(world_.machine(node).disk_faults, world_.machine(node).volume().used_bytes());
+    world_.run_for(1s);
+    const Instant began = router_->runtime().now();
+    const Edited edited = world_.run(edit(*router_, table_, {all.slice(row, row + 1)}, began + 8s));
+    EXPECT_LT(router_->runtime().now() - began, 9s);
+    return edited.outcomes.front();
+  }
+};
+
+TEST_F(StalledLeader, RefusesAnEditInTimeWhileItsFollowersDisksAreFull) {
+  EXPECT_EQ(
+      edit_after([](sim::DiskFaults& disk, uint64_t used) { disk.capacity_bytes = used + (100 << 20); }),
+      EditOutcome::kNotApplied);
+}
+
+TEST_F(StalledLeader, AnswersAnEditInTimeWhileItsFollowersDisksHang) {
+  EXPECT_EQ(edit_after([](sim::DiskFaults& disk, uint64_t /*used*/) { disk.latency = 1h; }),
+            EditOutcome::kUnknown);
 }
 
 TEST_F(FeedTest, ALeaderRefusesFramesThatWouldBreakIdentity) {

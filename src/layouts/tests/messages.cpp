@@ -16,6 +16,7 @@
 #include "layouts/tests/contents.h"
 #include "lsm/background/scheduler.h"
 #include "node/protocol.h"
+#include "node/secret.h"
 #include "partition/clock/poll.h"
 #include "partition/clock/protocol.h"
 #include "partition/host/epoch_messages.h"
@@ -44,7 +45,8 @@ void add_messages(Description& description) {
   description.add_messages<catalog::ReadName, catalog::HasLostNode>();
   description.add_messages<backup::SavePartition, backup::CheckRestored, backup::RestorePartition,
                            backup::NextStoreCall, backup::ReportBackup, backup::ListBackups>();
-  description.add_messages<ClientEvent, partition::NoteRequest, partition::NoteCorrection>();
+  description.add_messages<ClientEvent, partition::NoteRequest, partition::NoteCorrection,
+                           partition::AnnounceCorrections>();
   description.add_messages<catalog::Announcement, catalog::PassOn, catalog::Consult, catalog::AwaitVersion,
                            catalog::Load, catalog::Sizes, catalog::FloorsDue, catalog::Describe,
                            catalog::Administer, catalog::StorePlan, catalog::ActivatePlan, catalog::Meet,
@@ -58,7 +60,7 @@ void add_messages(Description& description) {
   description.add_messages<kafka::AskReader, kafka::ListSettingAside>();
   description.add_messages<lsm::PauseMerges, lsm::ReadManifest, lsm::ManifestChanged, lsm::ReadComponent,
                            lsm::CheckComponent>();
-  description.add_messages<node::Inspect>();
+  description.add_messages<node::Inspect, node::InspectSecret>();
   description.add_messages<partition::ReadWallClock, partition::ReadWallClocks, partition::WakeFollower,
                            partition::ReportFeed, partition::FollowClock, partition::FollowHead,
                            partition::RecordLogs, partition::RecordThroughHead, partition::ClockCommand,

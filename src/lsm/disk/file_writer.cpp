@@ -29,7 +29,7 @@ void FileWriter::append(std::string_view bytes) {
 
 std::string_view FileWriter::write_whole_pages() {
   const Storage& storage = folder_->storage();
-  require_room(storage.runtime.disk(), pending().size(), storage.tuning.kept_bytes(is_flush_));
+  require_room(storage.runtime.disk(), pending().size(), storage.tuning.kept_bytes(is_flush_), is_flush_);
   const std::string_view pages = pending().substr(0, pending().size() / kDirectAlignment * kDirectAlignment);
   if (!pages.empty()) {
     if (!file_) file_ = folder_->create(number_, OpenMode::kDirect);

@@ -221,9 +221,13 @@ Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {
   if (table->table(request.table)->options.version_column)
     request.on_conflict.corrects &= router_.rpc().allows(caller, {Right::kUpdate, request.table});
   const bool may_correct = request.on_conflict.corrects && !request.replacements;
-  CorrectionWatch watch(router_.rpc(), *table->table(request.table),
+  CorrectionWatch watch(router_, *table->table(request.table),
                         may_correct ? author_of(router_.rpc(), caller) : std::nullopt);
+  const bool is_audited_by_sender = request.on_conflict.is_audited;
+  request.on_conflict.is_audited &= watch.is_audited();
   WriteRows::Reply reply = co_await table->write(std::move(request), caller.address, is_trusted);
+  // This node audits a client's corrections, and the client only has to send them again.
+  if (is_audited_by_sender && std::exchange(reply.needs_audit, false)) co_await watch.announce();
   co_await watch.finish(reply.outcomes, !reply.in_doubt.empty());
   co_return reply;
 }

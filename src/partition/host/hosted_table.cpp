@@ -345,11 +345,17 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
     co_await check_room_in_dimension(bytes_of(request) + rows * lsm::slot_bytes(types_of(table()->schema)));
   // One that has come to the wrong node is told so at once.
   const bool leads_any = std::ranges::any_of(partitions, std::bind_front(&HostedTable::leader_of, this, id));
-  const bool can_judge = leads_any && (closing_tables_.empty() || co_await find_closed_time());
+  const auto is_stalled = [&](PartitionId partition) {
+    return is_edit && leader_of(id, partition) != nullptr && leader_of(id, partition)->is_stalled();
+  };
+  const bool can_judge = leads_any && !std::ranges::all_of(partitions, is_stalled) &&
+                         (closing_tables_.empty() || co_await find_closed_time());
   AdmissionQueue::Place place = can_judge ? co_await await_turn(request, sender, rows) : nullptr;
   if (!place) {
     count(Outcome::kUnacknowledged, rows);
-    co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(partitions)};
+    co_return WriteRows::Reply{.outcomes = std::vector(rows, Outcome::kUnacknowledged),
+                               .redirected = redirects(partitions),
+                               .is_stalled = std::ranges::any_of(partitions, is_stalled)};
   }
 
   const std::shared_ptr<void> admitted = context_.group_commit.admit(rows, request.batch_rows);
@@ -370,8 +376,13 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
     measured.acknowledgements.add(context_.runtime.now() - arrived_at, weight);
   std::vector<PartitionId> unfinished;
   for (const uint32_t frame : outcomes.unfinished_frames) unfinished.push_back(partitions[frame]);
-  co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch,
-                             std::move(outcomes.deleted_through), std::move(outcomes.in_doubt)};
+  co_return WriteRows::Reply{.outcomes = std::move(outcomes.of_rows),
+                             .redirected = redirects(unfinished),
+                             .epoch = outcomes.epoch,
+                             .deleted_through = std::move(outcomes.deleted_through),
+                             .in_doubt = std::move(outcomes.in_doubt),
+                             .needs_audit = outcomes.needs_audit,
+                             .is_stalled = std::ranges::any_of(unfinished, is_stalled)};
 }
 
 Redirects HostedTable::not_led(TableId table, std::vector<PartitionId> partitions) const {

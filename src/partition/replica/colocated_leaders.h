@@ -28,6 +28,7 @@ class ColocatedLeaders {
 
   // These are for the dimensions' leaders.
   Limits limits_at(ClusterTime time) const { return partition_.limits_at(time); }
+  bool is_stalled() const { return partition_.is_stalled(); }
   const Store& store() const { return partition_.store_; }
   Eraser& eraser() const { return partition_.eraser(); }
   bool is_pending(TableId id) const;

@@ -118,8 +118,12 @@ class Decider {
     // A lower version was inserted after the deletion, and this is a replay of what was deleted.
     const bool may_revive = on_conflict.revives && !candidate.write->restated;
     if (!may_revive && !passes_deletions(candidate)) return Outcome::kConflict;
-    return std::is_gt(order) && on_conflict.corrects ? change(candidate, held, candidate.values)
-                                                     : Outcome::kConflict;
+    if (!std::is_gt(order) || !on_conflict.corrects) return Outcome::kConflict;
+    if (!on_conflict.is_audited && !limits_.refusal(candidate.write->to_judge(candidate.number))) {
+      candidate.write->outcomes.needs_audit = true;
+      return Outcome::kUnacknowledged;
+    }
+    return change(candidate, held, candidate.values);
   }
 
   bool passes_deletions(const Candidate& candidate) const {

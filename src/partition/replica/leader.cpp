@@ -15,6 +15,9 @@ using lsm::Verdict;
 // kept for as long as any sender waits, since sending it again would repeat the search.
 constexpr Duration kWaitMax = 2s;
 constexpr Duration kSearchedWaitMax = 30s;
+// A leader that has committed nothing for this long is stalled. It is just short of a sender's patience.
+constexpr Duration kStalledAfter = 7s;
+constexpr Duration kEditWatchPeriod = 250ms;
 constexpr size_t kEntryBytesMax = 4 << 20;  // A replay holds several copies, on however small a node.
 // What one search can find of stored records: as findings, as rows to set aside, and in their entry.
 constexpr size_t kCopyingBytes = 16 << 20;
@@ -72,7 +75,45 @@ Leader::~Leader() { store_.records().discard_staged(); }
 
 Leader* Leader::of(TableId table) { return table == context_.table->id ? this : colocated_->find(table); }
 
+bool Leader::is_stalled() const {
+  if (through_ != nullptr) return through_->is_stalled();
+  const bool lacks_disk = group_.lives_on_reserve() || !context_.scheduler.has_disk_room();
+  // Saved windows go on into the reserve.
+  return (lacks_disk && !context_.table->rollup) || group_.is_exhausted() || group_.is_alone() ||
+         !context_.clock->time().is_known() ||
+         (!proposals_.empty() && context_.runtime.now() - commit_awaited_since_ >= kStalledAfter);
+}
+
+// Runs for as long as this leader holds edits. Those that it has logged are answered as in doubt.
+void Leader::watch_edits() {
+  if (edit_watch_) return;
+  edit_watch_ = context_.runtime.after(kEditWatchPeriod, [this] {
+    edit_watch_ = nullptr;
+    const bool has_stalled = is_stalled();
+    bool holds_edits = false;
+    const auto must_drop = [&](const Part& part) {
+      holds_edits |= part.write->replacements.has_value();
+      return has_stalled && part.write->replacements;
+    };
+    std::erase_if(waiting_, must_drop);
+    corrections_.drop_if(must_drop);
+    // An entry that was logged just before the disks filled is still committed, from their reserve.
+    const bool is_overdue = context_.runtime.now() - commit_awaited_since_ >= kStalledAfter;
+    for (Proposal& proposal : proposals_) {
+      for (PendingOutcomes& outcomes : proposal.pending_outcome_sets) {
+        holds_edits |= outcomes.are_of_edits();
+        if (is_overdue && outcomes.are_of_edits()) outcomes.take_back();
+      }
+    }
+    if (holds_edits || searching_) watch_edits();
+  });
+}
+
 void Leader::submit(Part part) {
+  if (part.write->replacements) {
+    if (is_stalled()) return;
+    watch_edits();
+  }
   eraser_.screen(part);
   if (part.write->earliest < context_.settled_before) {
     // Searching now, rather than when the beat finds the need, saves these rows a second wait.
@@ -240,11 +281,12 @@ void Leader::propose() {
   // positions for ones that they hold, so entries without rows fill the gap.
   const bool in_gap = group_.next_index() <= store_.seen_through();
   if (in_gap) amend([](PartitionState& /*unchanged*/) {});
-  // Saved windows go on until the log is full, since no record can expire and make room before they are in.
+  // Saved windows go on into the reserve, since no record can expire and make room before they are in.
   const bool has_room =
       context_.scheduler.has_room() || (context_.table->rollup && context_.scheduler.has_memory_to_spare());
+  const bool log_has_room = group_.has_room() || (context_.table->rollup && group_.has_room_in_reserve());
   // What is acknowledged must be on two disks, also after a recovery.
-  const bool can_log = !in_gap && group_.has_room() && !group_.is_alone() && time.is_known() &&
+  const bool can_log = !in_gap && log_has_room && !group_.is_alone() && time.is_known() &&
                        (through_ == nullptr || !through_->is_pending(context_.table->id));
   const bool can_take = can_log && has_room;
   // The eraser waits for memory by itself, since only its sweeps free what rules take.
@@ -365,6 +407,9 @@ void Leader::log_entry(Proposal proposal, const Bytes& records, const LateRows& 
                          proposal.committed);
   group_.propose(to_bytes(whole));
   colocated_->note_proposed(proposal.index, records);
+  if (proposals_.empty()) commit_awaited_since_ = context_.runtime.now();
+  // A colocated dimension's edits come only this way.
+  if (std::ranges::any_of(proposal.pending_outcome_sets, &PendingOutcomes::are_of_edits)) watch_edits();
   proposals_.push_back(std::move(proposal));
 }
 
@@ -439,6 +484,7 @@ void Leader::commit(consensus::LogIndex index) {
   invariant(!proposals_.empty() && proposals_.front().index == index, "a leader applies what it proposed");
   Proposal proposal = std::move(proposals_.front());
   proposals_.pop_front();
+  commit_awaited_since_ = context_.runtime.now();
   store_.commit(index, proposal.entry, context_.runtime.now());
   small_dimensions_.forget_before(index);
   for (PendingOutcomes& pending_outcomes : proposal.pending_outcome_sets) pending_outcomes.keep();

@@ -66,6 +66,9 @@ class Leader {
   Leader* of(TableId table);
 
   void submit(Part part);
+  // Whether it is unable to commit, rather than busy. It then answers edits at once, since their senders wait
+  // for a busy leader much longer than for one that has failed.
+  bool is_stalled() const;
   // Logs the clock's seal, cutoff and restatement, if they have moved.
   void follow_clock();
   // Logs the table's epoch and retention, if they have changed.
@@ -78,6 +81,8 @@ class Leader {
   // that are gone. So the leader logs no seal until it is told that one, and then marks the time as changed.
   bool is_in_doubt() const { return header_.led_in != group_.term(); }
   void end_doubt(Timestamp seal_of_clock);
+  // As of the next entry.
+  const PartitionState& header() const { return header_; }
   // Logs a change to the header with the next entry.
   void amend(const std::function<void(PartitionState&)>& change);
   // Has `fill` make an entry of its own, once the disk and the log have room. The result is set when that is
@@ -108,6 +113,7 @@ class Leader {
   void follow_clock_as_colocated();
   void follow_retention(const ClockState& marks);
   void request_beat();
+  void watch_edits();
   Limits limits_at(ClusterTime time) const;
   void propose();
   void propose_rows(std::vector<Part> parts, ClusterTime time);
@@ -149,6 +155,8 @@ class Leader {
   std::shared_ptr<Callback> on_beat_;
   bool beat_requested_ = false;
   Timer retry_;
+  Timer edit_watch_;
+  Instant commit_awaited_since_;  // While there are proposals.
   ColocatedLeaders* through_;
   std::unique_ptr<ColocatedLeaders> colocated_;
   TaskScope tasks_;

@@ -121,37 +121,43 @@ void Replica::follow_settling() {
 
 Task<std::optional<bool>> Replica::restate(TimeRange period, uint64_t token, Instant deadline) {
   while (leader_) {
-    const auto ended =
-        std::ranges::find_if(restated_calls_, [&](const auto& call) { return call.first == token; });
-    if (ended != restated_calls_.end()) {
-      or_throw(ended->second);
-      co_return true;
-    }
+    if (std::ranges::count(restated_calls_, token) > 0) co_return true;
     if (!context_.scheduler.has_disk_room() || group_->lives_on_reserve())
       throw Error(SpillSpace::kDiskFull, "the table's disks are too full for a restatement");
     if (!is_restating_) start_restating(period, token);
-    if (!co_await changed_.wait_until(deadline)) co_return false;
+    if (co_await changed_.wait_until(deadline)) continue;
+    if (restating_failure_) throw Error(*restating_failure_);
+    co_return false;
   }
   co_return std::nullopt;
 }
 
 void Replica::start_restating(TimeRange period, std::optional<uint64_t> token) {
   is_restating_ = true;
-  restatement_.spawn(run_restating(period, token));
+  begin_restating(*leader_, period);
+  restatement_.spawn(run_restating(token));
 }
 
-Task<> Replica::run_restating(TimeRange period, std::optional<uint64_t> token) {
+// A call that was given up half way would leave records both saved and set aside, so it is tried until it
+// ends.
+Task<> Replica::run_restating(std::optional<uint64_t> token) {
   constexpr size_t kCallsKept = 64;
-  Result<> outcome;
-  try {
-    co_await restate_partition(context_, partition_, *leader_, store_, changed_, period);
-  } catch (const Error& error) {
-    spdlog::warn("restating partition {} of {} failed: {}", partition_, context_.table->name,
-                 error.message());
-    outcome = std::unexpected(error);
+  constexpr Duration kRetryPauseMax = 10s;
+  for (Duration pause = 100ms;; pause = std::min(2 * pause, kRetryPauseMax)) {
+    try {
+      co_await restate_partition(context_, partition_, *leader_, store_, changed_);
+      break;
+    } catch (const Error& error) {
+      if (!restating_failure_)
+        spdlog::warn("restating partition {} of {} failed, and will be tried again: {}", partition_,
+                     context_.table->name, error.message());
+      restating_failure_ = Error(error.code(), "{}; the restatement goes on by itself", error.message());
+    }
+    co_await sleep(context_.runtime, pause);
   }
   is_restating_ = false;
-  if (token) restated_calls_.emplace_back(*token, std::move(outcome));
+  restating_failure_.reset();
+  if (token) restated_calls_.push_back(*token);
   if (restated_calls_.size() > kCallsKept) restated_calls_.erase(restated_calls_.begin());
   changed_.notify();
 }
@@ -221,6 +227,7 @@ void Replica::apply(consensus::LogIndex index, Bytes command) {
 void Replica::on_leading(bool leading) {
   restatement_.cancel();
   is_restating_ = false;
+  restating_failure_.reset();
   restated_calls_.clear();
   taking_over_.cancel();
   context_.clock->note_use();

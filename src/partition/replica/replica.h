@@ -85,7 +85,7 @@ class Replica : private consensus::StateMachine {
   Task<> resolve_doubt();
   Task<> catch_up_with_epoch();
   void start_restating(TimeRange period, std::optional<uint64_t> token);
-  Task<> run_restating(TimeRange period, std::optional<uint64_t> token);
+  Task<> run_restating(std::optional<uint64_t> token);
 
   TableContext& context_;
   consensus::Host& groups_;
@@ -99,7 +99,8 @@ class Replica : private consensus::StateMachine {
   Leading leading_;
   consensus::LogIndex last_change_ = 0;  // No later entry has had one.
   bool is_restating_ = false;
-  std::vector<std::pair<uint64_t, Result<>>> restated_calls_;  // The latest to have ended here, by token.
+  std::optional<Error> restating_failure_;  // Why the running call had to be tried again, if it had to.
+  std::vector<uint64_t> restated_calls_;    // The tokens of the latest to have ended here.
   TaskScope taking_over_;
   TaskScope restatement_;
 

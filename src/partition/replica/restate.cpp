@@ -90,6 +90,15 @@ std::vector<bool> follow_deletions(const TableDef& table, const Snapshot& view, 
   return follows;
 }
 
+LateRecords arrived_through(LateRecords late, Timestamp stamp) {
+  const auto arrivals = late.arrivals.as<int64_t>();
+  const size_t count = std::ranges::upper_bound(arrivals, micros(stamp)) - arrivals.begin();
+  if (count == late.records.rows) return late;
+  const Rows rows = lsm::consecutive(count);
+  return {late.records.take(rows), late.feeds.take(rows), late.matchings.take(rows), kEndOfTime,
+          late.arrivals.take(rows)};
+}
+
 // Writes that have no key in common, by feed. A write is of one feed, so that a record which loses to an
 // earlier one is set aside under its own.
 using Wave = std::map<std::string, Rows>;
@@ -141,19 +150,28 @@ Task<> save(Target target, LateRecords late) {
 
 }  // namespace
 
+void begin_restating(Leader& leader, TimeRange period) {
+  leader.amend([&](PartitionState& header) {
+    header.restating = period;
+    header.restating_through = std::min(header.restating_through, header.last_aside_at);
+  });
+}
+
 Task<> restate_partition(TableContext& context, PartitionId partition, Leader& leader, const Store& store,
-                         Signal& applied, TimeRange period) {
-  leader.amend([&](PartitionState& header) { header.restating = period; });
-  while (store.header().restating != period) co_await applied.wait();
+                         Signal& applied) {
+  const TimeRange period = leader.header().restating.value();
+  const Timestamp through = leader.header().restating_through;
+  while (store.header().restating != period || store.header().last_aside_at < through)
+    co_await applied.wait();
 
   const TablePtr table = context.table;
   const Snapshot view = store.view(partition);
   MemoryCharge charge(context.runtime.memory());
   charge.set(4 * kChunkBytes);
   bool has_moved = false;
-  for (Timestamp from = kBeginningOfTime; from != kEndOfTime;) {
+  for (Timestamp from = kBeginningOfTime; from <= through;) {
     LateRecords late = co_await offload(context.runtime, Priority::kScan, [=] {
-      return read_late_records(*table, view, period, from, kChunkBytes);
+      return arrived_through(read_late_records(*table, view, period, from, kChunkBytes), through);
     });
     from = late.rest_from;
     has_moved |= late.records.rows > 0;
@@ -168,9 +186,10 @@ Task<> restate_partition(TableContext& context, PartitionId partition, Leader& l
   }
   leader.amend([&](PartitionState& header) {
     header.restating.reset();
+    header.restating_through = kEndOfTime;
     if (!has_moved) return;
     std::erase_if(header.moved, [&](const Moved& moved) { return lsm::covers(emptied, moved.period); });
-    header.moved.push_back({emptied, view.header.last_aside_at});
+    header.moved.push_back({emptied, through});
   });
   while (store.header().restating) co_await applied.wait();
 }

@@ -15,6 +15,7 @@ struct Outcomes {
   Epoch epoch = 0;  // This and the rest are as in WriteRows::Reply.
   Deletions deleted_through;
   std::set<PartitionId> in_doubt;
+  bool needs_audit = false;
 };
 
 // One request's rows, which the partitions that take part share. Its outcomes are given when the last of them
@@ -106,13 +107,16 @@ class PendingOutcomes {
  public:
   explicit PendingOutcomes(Part part) : write_(std::move(part.write)), frame_(part.frame), rows_(part.rows) {}
   PendingOutcomes(PendingOutcomes&&) = default;
-  ~PendingOutcomes() {
+  ~PendingOutcomes() { take_back(); }
+
+  bool are_of_edits() const { return write_ && write_->replacements; }
+  void keep() { write_.reset(); }
+  void take_back() {
     if (!write_) return;
     write_->outcomes.in_doubt.insert(write_->partitions[frame_]);
     for (const uint32_t row : rows_) write_->outcomes.of_rows[row] = Outcome::kUnacknowledged;
+    write_.reset();
   }
-
-  void keep() { write_.reset(); }
 
  private:
   std::shared_ptr<Write> write_;

@@ -25,20 +25,44 @@ Task<> note_request(Rpc& rpc, Caller caller, TableId table, std::string_view act
     throw Error(sqlstate::kUnavailable, "the client has left");
 }
 
-CorrectionWatch::CorrectionWatch(Rpc& rpc, const TableDef& table, const std::optional<audit::Author>& author)
-    : rpc_(rpc) {
+CorrectionWatch::CorrectionWatch(Router& router, const TableDef& table,
+                                 const std::optional<audit::Author>& author)
+    : router_(router) {
   // A restore has rows of its own.
-  if (author && table.options.version_column && !table.is_restoring) note_ = {*author, table.id};
+  if (!author || !table.options.version_column || table.is_restoring) return;
+  note_ = {*author, table.id};
+  name_ = table.name;
 }
 
 CorrectionWatch::~CorrectionWatch() {
-  if (note_) rpc_.send(rpc_.self(), *note_);
+  if (note_) router_.rpc().send(router_.rpc().self(), *note_);
+}
+
+bool CorrectionWatch::is_audited() const {
+  if (!note_) return true;
+  const Router::Announced& announced = router_.announced_corrections();
+  const auto found = announced.find(std::tie(name_, note_->author.actor, note_->author.detail));
+  return found != announced.end() && router_.runtime().now() < found->second;
+}
+
+Task<bool> CorrectionWatch::announce() {
+  if (is_audited()) co_return true;
+  Rpc& rpc = router_.rpc();
+  const Instant began = rpc.runtime().now();
+  const AnnounceCorrections request{note_->author, note_->table};
+  // The call fails only in a process that has no log.
+  const AnnounceCorrections::Reply lasts = (co_await rpc.call(rpc.self(), request, 24h)).value_or(1h);
+  if (!lasts) co_return false;
+  Router::Announced& announced = router_.announced_corrections();
+  std::erase_if(announced, [&](const auto& each) { return each.second <= began; });
+  announced[{name_, request.author.actor, request.author.detail}] = began + *lasts;
+  co_return true;
 }
 
 Task<> CorrectionWatch::finish(std::span<const Outcome> outcomes, bool is_in_doubt) {
   if (!note_) co_return;
   if (std::ranges::count(outcomes, Outcome::kCorrected) > 0) {
-    if (co_await rpc_.call(rpc_.self(), *note_, 1min)) note_.reset();
+    if (co_await router_.rpc().call(router_.rpc().self(), *note_, 1min)) note_.reset();
   } else if (!is_in_doubt) {
     note_.reset();
   }

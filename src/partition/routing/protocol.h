@@ -16,6 +16,10 @@ struct OnConflict {
   bool revives = false;
   bool sets_aside = true;
 
+  Since<8> since_8;
+  // The audit log has a row for the author's corrections. Otherwise those are left unacknowledged.
+  bool is_audited = true;
+
   auto operator<=>(const OnConflict&) const = default;
 };
 
@@ -32,6 +36,10 @@ struct WriteRows {
     Deletions deleted_through;      // Covers the rows that are kDeleted.
     // Their unacknowledged rows were logged, and may yet take effect. Any others have had none.
     std::set<PartitionId> in_doubt;
+
+    Since<8> since_8;
+    bool needs_audit = false;  // Corrections are unacknowledged for want of OnConflict::is_audited.
+    bool is_stalled = false;  // Edits are unacknowledged because a leader cannot commit. It is not just busy.
   };
 
   static constexpr std::string_view kName = "partition.write";

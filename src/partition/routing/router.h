@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/actor.h"
 #include "base/rpc.h"
 #include "partition/routing/branches.h"
 #include "partition/routing/write_id.h"
@@ -74,6 +75,10 @@ class Router {
   WriteId take_write_id();
   void give_back(WriteId id) { free_lanes_.push_back(id); }
 
+  // By a table's name and an author: until when the audit log has a row for corrections. See CorrectionWatch.
+  using Announced = std::map<std::tuple<std::string, audit::Actor, std::string>, Instant, std::less<>>;
+  Announced& announced_corrections() { return announced_corrections_; }
+
  private:
   struct Outage {
     Instant began;
@@ -98,6 +103,7 @@ class Router {
   Lookup lookup_;
   Refresh refresh_;
   Nodes nodes_;
+  Announced announced_corrections_;
   std::map<TableId, std::vector<Guess>> guesses_;  // By partition, then the clock's and the shards'.
   std::map<TableId, Branches> branches_;
   std::vector<WriteId> free_lanes_;

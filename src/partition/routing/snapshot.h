@@ -78,6 +78,10 @@ struct PartitionState {
   AppliedWrites applied_writes;
   AsideStamps aside_stamps;
 
+  Since<8> since_8;
+  // `restating` takes only the rows that were set aside through this stamp, which is that of its call.
+  Timestamp restating_through = kEndOfTime;
+
   bool has_pending() const { return changes.earliest_after(restated) < kEndOfTime; }
   // Whether it may have rules or receipts from before layout 7 that nobody has looked at since.
   bool has_old_erasures() const { return erasures.exact_through < std::max(erasures.last_rule, restored_at); }
