@@ -34,6 +34,13 @@ TEST_F(FullDisks, NoWindowExpiresBeforeTheFullPartitionsHaveSealedIt) {
   partition::TableOptions options{.retention = 30s};
   options.lateness = options.idle_advance.emplace(10s);
   form(6, 1, options);
+  // With a reserve, they would go on sealing.
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    nodes[node].machine->kill();
+    nodes[node].machine->volume().remove("reserve");
+    nodes[node].machine->disk_faults.unwritable_prefix = "reserve";
+    start(node);
+  }
   const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
   subscribe(0, all_views());
   feed_for(20s);

@@ -1,5 +1,4 @@
 // Views whose windows outlive the table's records.
-#include <gtest/gtest-spi.h>
 
 #include "catalog/model/rollups.h"
 #include "partition/clock/client.h"
