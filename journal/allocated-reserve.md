@@ -23,8 +23,8 @@ With `FALLOC_FL_KEEP_SIZE` nothing is written, a replay reads no zeros, and a fi
 
 - **A start** renames one of four files of 8 MiB into its first segment, and writes it in place.
 - **The audit log** moves a segment into one of 48 files, and writes it in place. It does not need all its 96 MiB: it needs only to last until an administrator has made room. Logins may take 12 files, other users' changes 24, and administrators' all. After that a change is refused, which is always safe.
-- **Freeing room** needs flushes, manifests and saved states, which are new files of any size, and cannot be written in place. So 64 MiB are held in 32 pieces, and a write that gets `ENOSPC` deletes one and tries again. The log then allocates 1 MiB ahead, to keep what it can from a program that goes on writing.
-  Such a program would also take whatever retention frees, so nothing is lost by not doing better.
+- **Freeing room** needs flushes, manifests and saved states, which are new files of any size, and cannot be written in place. So 64 MiB are held in 32 pieces, and a write that gets `ENOSPC` deletes one and tries again. It then allocates what is left of the piece again, and the log allocates 1 MiB ahead.
+  The first version did not take the rest back. On a small ext4 beside a program that took all free room every 50 ms, each small write then cost a whole piece, and a node had none left within seconds. Starts and audit rows, which are written in place, went on.
 
 `free_bytes()` stays what `df` says, so every other threshold is as it was, and merges, spills and copies keep off the pieces.
 

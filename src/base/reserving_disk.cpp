@@ -19,30 +19,56 @@ class Reserve {
 
   // `call` must be safe to repeat.
   template <class Call>
-  auto draw_for(Call call) {
-    while (true) {
-      try {
-        return call();
-      } catch (const Error& error) {
-        if (!is_disk_full(error) || !give_up_one()) throw;
-      }
+  void draw_for(Call call) {
+    if (!error_if_full(call)) return;
+    const std::scoped_lock lock(drawing_);
+    uint64_t given_up_bytes = 0;
+    while (const std::exception_ptr error = error_if_full(call)) {
+      const uint64_t bytes = give_up_piece();
+      if (bytes == 0) std::rethrow_exception(error);
+      given_up_bytes = bytes;
     }
+    take_back(given_up_bytes);
   }
 
  private:
-  // It never throws, since the caller's error says whether its write may be tried again.
-  bool give_up_one() {
+  template <class Call>
+  static std::exception_ptr error_if_full(Call& call) {
     try {
-      const std::optional<std::string> path = files_.take();
-      if (!path) return false;
-      disk_->remove(*path);
-      disk_->sync_directory(SpareFiles::kFolder);  // A journaling file system frees the blocks only then.
-      return true;
-    } catch (const Error&) {
-      return false;
+      call();
+      return nullptr;
+    } catch (const Error& error) {
+      if (!is_disk_full(error)) throw;
+      return std::current_exception();
     }
   }
 
+  // Returns its bytes. It never throws, since the caller's own error says whether it may try again.
+  uint64_t give_up_piece() {
+    try {
+      const std::optional<std::string> path = files_.take();
+      if (!path) return 0;
+      const uint64_t bytes = disk_->open(*path, OpenMode::kRead)->allocated_bytes();
+      disk_->remove(*path);
+      disk_->sync_directory(SpareFiles::kFolder);  // A journaling file system frees the blocks only then.
+      return bytes;
+    } catch (const Error&) {
+      return 0;
+    }
+  }
+
+  // A program that goes on writing would otherwise get what the call has left of a piece.
+  void take_back(uint64_t piece_bytes) {
+    constexpr uint64_t kSlackBytes = 16 << 10;  // For the file system's own records.
+    try {
+      const uint64_t left_bytes = std::min(disk_->free_bytes(), piece_bytes);
+      if (left_bytes > 2 * kSlackBytes) files_.add(left_bytes - kSlackBytes);
+    } catch (const Error&) {
+      return;  // The call itself has succeeded.
+    }
+  }
+
+  std::mutex drawing_;
   std::shared_ptr<Disk> disk_;
   SpareFiles files_;
 };
@@ -60,7 +86,9 @@ class ReservingFile final : public File {
   Bytes read(uint64_t offset, size_t size) const override { return file_->read(offset, size); }
   void expect_random_reads() const override { file_->expect_random_reads(); }
   void prefetch(uint64_t offset, size_t size) const override { file_->prefetch(offset, size); }
-  void allocate(uint64_t bytes) override { file_->allocate(bytes); }
+  void allocate(uint64_t bytes) override {
+    reserve_->draw_for([&] { file_->allocate(bytes); });
+  }
   uint64_t allocated_bytes() const override { return file_->allocated_bytes(); }
   void sync() override { file_->sync(); }
 
@@ -79,8 +107,9 @@ class ReservingDisk final : public Disk {
 
   std::shared_ptr<File> open(const std::string& path, OpenMode mode) override {
     if (mode == OpenMode::kRead || mode == OpenMode::kReadDirect) return disk_->open(path, mode);
-    return std::make_shared<ReservingFile>(reserve_->draw_for([&] { return disk_->open(path, mode); }),
-                                           reserve_);
+    std::shared_ptr<File> file;
+    reserve_->draw_for([&] { file = disk_->open(path, mode); });
+    return std::make_shared<ReservingFile>(std::move(file), reserve_);
   }
   void make_directory(const std::string& path) override {
     reserve_->draw_for([&] { disk_->make_directory(path); });

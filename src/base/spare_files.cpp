@@ -1,5 +1,7 @@
 #include "base/spare_files.h"
 
+#include <utility>
+
 namespace millrace {
 
 void SpareFiles::load() {
@@ -20,26 +22,41 @@ void SpareFiles::load() {
   files_ = std::move(found);
 }
 
+std::string SpareFiles::new_path() {
+  if (files_->empty()) disk_.make_directory(kFolder);
+  for (size_t number = 0;; ++number) {
+    std::string path = fmt::format("{}/{}{}", kFolder, prefix_, number);
+    // One that has been handed over may not be renamed or removed yet.
+    if (!files_->contains(path) && !disk_.exists(path)) return path;
+  }
+}
+
+void SpareFiles::allocate(const std::string& path, uint64_t file_bytes) {
+  try {
+    disk_.open(path, OpenMode::kWrite)->allocate(file_bytes);
+  } catch (const Error&) {
+    if (!files_->contains(path)) disk_.remove(path);
+    throw;
+  }
+  bytes_ += file_bytes - std::exchange((*files_)[path], file_bytes);
+}
+
 void SpareFiles::fill(size_t count, uint64_t file_bytes, uint64_t kept_bytes) {
   const std::scoped_lock lock(mutex_);
   load();
-  const size_t count_before = files_->size();
-  for (size_t number = 0; files_->size() < count; ++number) {
-    const std::string path = fmt::format("{}/{}{}", kFolder, prefix_, number);
-    if (files_->contains(path)) continue;
-    if (disk_.free_bytes() < file_bytes + kept_bytes) break;
-    if (files_->empty()) disk_.make_directory(kFolder);
-    // It has been handed over, and is not renamed or removed yet.
-    if (disk_.exists(path)) continue;
-    try {
-      disk_.open(path, OpenMode::kWrite)->allocate(file_bytes);
-    } catch (const Error&) {
-      disk_.remove(path);
-      throw;
-    }
-    bytes_ += (*files_)[path] = file_bytes;
+  const uint64_t bytes_before = bytes_;
+  const auto has_room = [&] { return disk_.free_bytes() >= file_bytes + kept_bytes; };
+  for (const auto& [path, bytes] : *files_) {
+    if (bytes < file_bytes && has_room()) allocate(path, file_bytes);
   }
-  if (files_->size() > count_before) disk_.sync_directory(kFolder);
+  while (files_->size() < count && has_room()) allocate(new_path(), file_bytes);
+  if (bytes_ > bytes_before) disk_.sync_directory(kFolder);
+}
+
+void SpareFiles::add(uint64_t file_bytes) {
+  const std::scoped_lock lock(mutex_);
+  load();
+  allocate(new_path(), file_bytes);
 }
 
 std::optional<std::string> SpareFiles::take(size_t kept_count) {

@@ -9,8 +9,8 @@
 
 namespace millrace {
 
-// Nothing is written to them, so making them is quick, and they need no sync: one that a crash or a copy has
-// left without its blocks is made again. Calls block, may come from any thread, and throw Error.
+// Nothing is written to them, so making them is quick. One that a crash or a copy has left without its blocks
+// is made again. Calls block, may come from any thread, and throw Error.
 class SpareFiles {
  public:
   static constexpr const char* kFolder = "reserve";
@@ -22,11 +22,15 @@ class SpareFiles {
   uint64_t bytes() const { return bytes_; }
   // Makes files of `file_bytes` until there are `count`, or one more would leave less than `kept_bytes` free.
   void fill(size_t count, uint64_t file_bytes, uint64_t kept_bytes);
+  // Makes one more, which may be smaller than the others until the next fill().
+  void add(uint64_t file_bytes);
   // Hands over the path of a file, to be written and renamed, unless only `kept_count` are left.
   std::optional<std::string> take(size_t kept_count = 0);
 
  private:
   void load();
+  std::string new_path();
+  void allocate(const std::string& path, uint64_t file_bytes);
 
   Disk& disk_;
   std::string prefix_;

@@ -14,7 +14,6 @@ constexpr Duration kWriteRemembered = 30s;
 
 // A frame stops taking entries at this size.
 constexpr size_t kFrameBytes = 8 << 20;
-constexpr uint64_t kAheadBytes = 1 << 20;
 constexpr Duration kRetryPause = 100ms;
 // A node that has logged nothing for this long stops, so that its replicas can be made again elsewhere.
 constexpr Duration kFailingTimeMax = 5min;
@@ -35,7 +34,7 @@ struct SharedLog::WriteJob {
   Witness witness;
   std::string reused_path;    // A spare to start the segment from.
   std::string released_path;  // A segment to make a spare of.
-  bool allocates_ahead = false;
+  uint64_t ahead_bytes = 0;
   bool is_written = false;
   bool is_in_doubt = false;
 
@@ -52,7 +51,7 @@ struct SharedLog::WriteJob {
     }
     if (!is_written) {
       on_device([&] { file->write(offset, frame.view()); });
-      if (allocates_ahead) allocate_ahead();
+      if (ahead_bytes > 0) allocate_ahead();
       on_device([&] { file->sync(); });
       disk.write_witness(to_bytes(witness).view());
       is_written = true;
@@ -62,10 +61,11 @@ struct SharedLog::WriteJob {
     on_device([&] { disk.sync_directory(kLogDirectory); });
   }
 
-  // Keeps for the log what the disk's reserve has just given up, before another program takes it.
+  // So that the log draws on the disk's reserve seldom, and not for every frame.
   void allocate_ahead() const {
     try {
-      file->allocate(offset + frame.size() + kAheadBytes);
+      const uint64_t end = offset + frame.size();
+      if (file->allocated_bytes() < end + ahead_bytes / 8) file->allocate(end + ahead_bytes);
     } catch (const Error&) {
       return;  // The next write draws on the reserve again.
     }
@@ -325,7 +325,7 @@ SharedLog::WriteJob SharedLog::prepare_write() {
     job.reused_path = std::move(spares_.back().path);
     spares_.pop_back();
   }
-  job.allocates_ahead = is_disk_full_;
+  job.ahead_bytes = is_disk_full_ ? segment_bytes_ / 32 : 0;
   job.offset = head.bytes;
   job.frame = frame_.finish(head.name.salt, ++sequence_, segments_.front().first_sequence);
   job.witness = {node_.lineage, sequence_};
