@@ -2,9 +2,10 @@
 
 import errno
 import os
+import shutil
 import subprocess
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -37,6 +38,9 @@ class SmallDisk:
     def fill(self) -> None:
         """As another program would, to the last block."""
         with (self.data / "hog").open("ab", buffering=0) as hog:
+            with suppress(OSError):   # It is much quicker than writing.
+                os.posix_fallocate(hog.fileno(), hog.tell(), max(1, shutil.disk_usage(self.data).free))
+            hog.seek(0, os.SEEK_END)
             try:
                 while True:
                     hog.write(bytes(1 << 20))
