@@ -116,6 +116,11 @@ class Feeder {
 
   // Returns the exit status.
   Task<int> run() {
+    if (is_live_ && options_.conventions.repeated_hour == format::HourPass::kInOrder) {
+      throw Error(sqlstate::kInvalidParameter,
+                  "--repeated-hour in_order needs a whole file, since a live pipe's rows would wait for two "
+                  "hours; to read the pipe as a file, add --hold");
+    }
     co_await table_.open(options_.table);
     read_under_ = generations_.emplace_back(table_.definition());
     feed_.emplace(feeds_, read_under_,
@@ -187,7 +192,6 @@ class Feeder {
     reading.read_again = input->read_again();
     reading.may_be_cut = !reading.read_again;
     reading.may_gain_columns = endless;
-    if (endless) reading.now = [&runtime = client_.runtime] { return runtime.wall_time(); };
     reading.make_spool_file = [] { return std::make_unique<TemporaryFile>(); };
     server::RecordStream stream(client_.runtime, std::move(reading),
                                 [&](size_t bytes) { return read(input, bytes, endless, stream); });

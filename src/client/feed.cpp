@@ -46,7 +46,7 @@ class Feed::Impl {
         runtime_(runtime_options(options_)),
         table_(rpc_, options_.cluster),
         definition_(runtime_.run(open(table))),
-        rows_(*definition_, options_.zone),
+        rows_(*definition_, options_.zone, options_.repeated_hour),
         loop_([this] { runtime_.run(); }) {}
 
   ~Impl() { runtime_.stop(); }
@@ -81,6 +81,7 @@ class Feed::Impl {
   Task<partition::TablePtr> open(std::string table) {
     partition::check_feed_name(name_);
     if (!options_.zone.empty()) format::parse_load_zone(options_.zone);  // Before the feed holds anything.
+    if (!options_.repeated_hour.empty()) format::parse_hour_pass_of_stream(options_.repeated_hour);
     co_await table_.open(std::move(table));
     if (!options_.resend) co_await partition::open_feed(table_.router(), table_.definition()->id, name_);
     co_return table_.definition();

@@ -35,6 +35,8 @@ struct Options {
   // Of times that are given as text without an offset, such as "Europe/Berlin". By default the table's. With
   // neither, add() refuses such an event time.
   std::string zone;
+  // "first" or "second": the pass of such times in the hour that comes twice. Without it, add() refuses them.
+  std::string repeated_hour;
 };
 
 struct Counts {

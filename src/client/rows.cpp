@@ -51,8 +51,9 @@ bool append_directly(const Value& value, ColumnBuilder& out) {
 
 }  // namespace
 
-Rows::Rows(const partition::TableDef& table, std::string_view zone)
+Rows::Rows(const partition::TableDef& table, std::string_view zone, std::string_view repeated_hour)
     : schema_(table.schema), rules_(table.rules), batch_(types_of(schema_)) {
+  if (!repeated_hour.empty()) pass_ = format::parse_hour_pass_of_stream(repeated_hour);
   if (!zone.empty()) {
     values_.zone = format::parse_load_zone(zone);
   } else if (table.options.zone) {
@@ -104,9 +105,8 @@ void Rows::append(size_t column, const Value& value, ColumnBuilder& out) {
     out.add_null();
   } else if (const auto* text = std::get_if<std::string_view>(&value)) {
     if (out.type().id != TypeId::kTimestamp) return parse(column, *text, out);
-    const int64_t time = format::parse_timestamp(*text, values_);
+    const int64_t time = format::parse_in_pass(*text, values_, pass_);
     if (column == needs_offset_ && format::needs_zone(*text, values_)) throw format::MissingZone(*text);
-    format::refuse_unclear_time(*text, values_);
     out.add(time);
   } else if (!append_directly(value, out)) {
     parse(column, std::visit([](auto held) { return text_of(held); }, value), out);

@@ -3,14 +3,15 @@
 
 #include "client/feed.h"
 #include "format/parse.h"
+#include "format/readers/conventions.h"
 #include "partition/table/table.h"
 
 namespace millrace::client {
 
 class Rows {
  public:
-  // `zone` is as in Options.
-  Rows(const partition::TableDef& table, std::string_view zone);
+  // `zone` and `repeated_hour` are as in Options.
+  Rows(const partition::TableDef& table, std::string_view zone, std::string_view repeated_hour = "");
 
   // Throws Error, naming the column, and then has added nothing.
   void add(std::span<const Value> record);
@@ -26,6 +27,7 @@ class Rows {
   ColumnRules rules_;
   std::optional<size_t> needs_offset_;  // The event time, if no zone has been given.
   format::Options values_;
+  format::HourPass pass_ = format::HourPass::kUnstated;
   std::vector<format::ValueParser> parsers_;
   BatchBuilder batch_;
   size_t text_bytes_ = 0;

@@ -19,6 +19,13 @@ std::string_view without_line_number(std::string_view cause) {
   return cause.starts_with("line ") ? format::trim(cause.substr(cause.find_first_of(",:") + 1)) : cause;
 }
 
+// Such a field's null must be said, or the column would get its default. `options` must outlive the result.
+KeepsNull nulls_with_columns(const format::ReadOptions& options) {
+  return [names = format::FieldNames(options.schema, options.conventions)](std::string_view field) {
+    return names.use_of(field).column.has_value();
+  };
+}
+
 class Decoder {
  public:
   Decoder(Contents& contents, format::ReadOptions options, size_t bytes_max)
@@ -75,7 +82,7 @@ class Decoder {
     const std::vector<int64_t> offsets = std::exchange(offsets_, {});
     try {
       read(lines, format::Syntax::kNdjson, offsets);
-    } catch (const Error&) {  // One of them is not a single record, or cannot be read without the others.
+    } catch (const Error&) {  // One of them is not a single record.
       for (size_t i = 0; const auto line : std::views::split(format::trim(lines.view()), '\n'))
         read_alone(std::string_view(line), offsets[i++]);
     }
@@ -106,9 +113,6 @@ class Decoder {
         packed[runs.size()] = to_bytes(std::exchange(run->batch, {}));
       runs.push_back(std::move(*run));
     }
-    // Which messages are polled together is chance, so it takes a Run to place times by their order.
-    if (syntax == format::Syntax::kNdjson && std::ranges::any_of(runs, &format::Records::rest_on_others))
-      throw Error(sqlstate::kInvalidText, "messages must be read one by one");
     std::optional<Error> of_a_long_one;  // Whose raw text may be cut.
     for (size_t index = 0; format::Records& run : runs) {
       if (const auto found = packed.find(index++); found != packed.end()) {
@@ -119,7 +123,6 @@ class Decoder {
         records_.append(run.batch);
       }
       for (format::InvalidRecord& record : run.invalid) {
-        decoded_.has_unplaced_times |= run.rest_on_others && record.cause.is(format::kInvalidDatetime);
         if (syntax == format::Syntax::kJson && record.raw.size() + 4 > format::kRecordBytesMax) {
           of_a_long_one = record.cause;
         } else {
@@ -159,12 +162,6 @@ void Decoded::reject(int64_t offset, std::string_view raw, std::string_view caus
 
 void Decoded::reject(int64_t offset, const format::InvalidRecord& record) {
   reject(offset, record.raw, without_line_number(record.cause.message()));
-}
-
-KeepsNull nulls_with_columns(const format::ReadOptions& options) {
-  return [names = format::FieldNames(options.schema, options.conventions)](std::string_view field) {
-    return names.use_of(field).column.has_value();
-  };
 }
 
 Decoded decode(const MessageList& messages, Contents& contents, format::ReadOptions options,

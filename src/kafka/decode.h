@@ -25,11 +25,7 @@ struct Decoded {
   std::vector<std::string> invalid;
   std::vector<std::string> causes;  // One for each of those.
   std::set<int64_t> invalid_offsets;
-  bool has_unplaced_times = false;  // In an hour that comes twice. The messages around them might tell.
 };
-
-// Such a field's null must be said, or the column would get its default. `options` must outlive the result.
-KeepsNull nulls_with_columns(const format::ReadOptions& options);
 
 // As JSON, a message's value is an object, several on separate lines, or an array of them. Whatever else it
 // holds is invalid, and never changes how another message is read. A message's records are packed once they

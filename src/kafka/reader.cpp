@@ -47,7 +47,6 @@ Reader::Reader(const Surroundings& surroundings, const catalog::SourceDef& sourc
       feeds_(surroundings.feeds),
       handles_(surroundings.handles),
       query_pool_(surroundings.query_pool),
-      make_spool_file_(surroundings.make_spool_file),
       router_(feeds_.router()),
       runtime_(router_.runtime()),
       source_(source.id),
@@ -380,10 +379,7 @@ Task<Polled> Reader::poll(Load& load) {
 }
 
 Task<> Reader::fetch(Load& load) {
-  const auto polled = std::make_shared<Polled>(runs_to_take());
-  for (const TopicPartition& partition : std::views::keys(*polled))
-    load.confirmed[partition] = positions_.at(partition).trail.fetched().value();
-  if (polled->empty()) *polled = co_await poll(load);
+  const auto polled = std::make_shared<const Polled>(co_await poll(load));
   // Setting a message aside for want of these would only be followed by the whole topic. Meanwhile watch()
   // keeps the feeds open.
   const auto clearing = on_release([this] { awaited_.clear(); });
@@ -395,7 +391,6 @@ Task<> Reader::fetch(Load& load) {
     note_health(awaited_);
   }
   while (!awaited_.empty()) co_await catalog_.changes().wait();  // A zone brings another reader.
-  std::erase_if(load.confirmed, [&](const auto& entry) { return !positions_.at(entry.first).runs.empty(); });
 }
 
 Task<Schemas> Reader::find_schemas(std::shared_ptr<const Polled> polled, Formats formats) {
@@ -452,7 +447,6 @@ Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
   Position& position = positions_.at(partition);
   if (messages.next_offset) {
     position.trail.note_fetched(messages);
-    position.fetched_at = runtime_.now();
     position.wanting_since.reset();
     position.trouble.clear();
   }
@@ -466,10 +460,6 @@ Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
   } else if (messages.stop->is(kOutOfRange)) {
     co_await note_loss(fmt::format("the offset of {} is out of range, and it is read from its beginning",
                                    feed_of(partition)));
-    if (!position.runs.empty()) {
-      replaced_.insert(partition);
-      throw Error(kStartAgain, "");
-    }
     position.trail = Trail(std::nullopt);
     position.passes.reset();
     position.is_known_log = position.is_end_fresh = false;
@@ -501,7 +491,7 @@ Task<> Reader::deliver(const Load& load, Parcel parcel) {
     if (decoded.has_records() || !decoded.invalid.empty())
       co_await write(load, parcel.partition, std::move(decoded));
   }
-  if (parcel.runs.empty()) positions_.at(parcel.partition).acknowledged = parcel.next_offset;
+  positions_.at(parcel.partition).acknowledged = parcel.next_offset;
 }
 
 // A partition whose rows give no progress must pass for silent, or it would hold the watermark for ever. Only

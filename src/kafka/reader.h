@@ -18,7 +18,6 @@ struct Surroundings {
   feed::Client& feeds;
   std::shared_ptr<Handles> handles;
   std::shared_ptr<query::QueryPool> query_pool;
-  format::MakeSpoolFile make_spool_file;
   size_t queue_bytes = 0;  // What each may have fetched ahead. It falls as they become more.
 };
 
@@ -64,8 +63,6 @@ class Reader {
     bool is_end_fresh = false;             // Kafka has answered since the last poll.
     std::optional<Instant> wanting_since;  // Since when Kafka has had more, and none has come.
     Instant next_beacon_at;
-    Instant fetched_at;
-    Runs runs;                             // While records wait in them.
     std::optional<Passes> passes;          // As the catalog has them, once it has been taken over.
     bool is_known_log = false;             // Whether reading goes on from a committed landmark.
     std::optional<Goal> goal;              // Kept until it has been reached.
@@ -89,7 +86,6 @@ class Reader {
   struct Parcel {
     TopicPartition partition;
     std::vector<Decoded> decoded;  // By each rule, of which the last is the present one.
-    Runs runs;
     std::optional<Stretch> own;  // Has the messages of which that rule has made records.
     std::optional<Landmark> first_message;
     int64_t next_offset;
@@ -138,7 +134,6 @@ class Reader {
   Passes earlier_passes(const TopicPartition& partition, const MessageList& messages) const;
   Task<std::shared_ptr<const BoundRule>> bound(Rule rule, Columns columns);
   Task<std::shared_ptr<const BoundRule>> bound_if_it_fits(Rule rule, Columns columns);
-  Polled runs_to_take();
 
   // These are in reader_passes.cpp.
   Passes passes_of(const TopicPartition& partition) const;
@@ -187,7 +182,6 @@ class Reader {
   feed::Client& feeds_;
   std::shared_ptr<Handles> handles_;
   std::shared_ptr<query::QueryPool> query_pool_;
-  format::MakeSpoolFile make_spool_file_;
   partition::Router& router_;
   Runtime& runtime_;
   uint32_t source_;

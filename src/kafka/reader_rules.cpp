@@ -10,19 +10,23 @@
 namespace millrace::kafka {
 namespace {
 
-// After so long at its end, a partition's history counts as whole.
-constexpr Duration kEndOfHistory = 5s;
-
 // How to read what one partition has given.
 struct Plan {
   std::vector<EarlierPass> earlier;
-  std::vector<uint32_t> rules;  // Those of the passes and of the runs, and last the present one.
-  Runs runs;
+  std::vector<uint32_t> rules;  // Those of the passes, and last the present one.
 };
+
+// A time in the repeated hour goes from an earlier rule to the present one only if that can state its pass.
+// Any other would read it in a zone that was meant for later messages, though 0.5.1 may have saved it already.
+Rule as_judge(Rule earlier, const Rule& present) {
+  if (!present.contains("transform") && !present.contains("repeated_hour"))
+    earlier.try_emplace("repeated_hour", "second");
+  return earlier;
+}
 
 }  // namespace
 
-// The closed passes that have any of these messages, or a run. The last ones are left out if they are of the
+// The closed passes that have any of these messages. The last ones are left out if they are of the
 // present rule.
 Passes Reader::earlier_passes(const TopicPartition& partition, const MessageList& messages) const {
   const Position& position = positions_.at(partition);
@@ -30,14 +34,11 @@ Passes Reader::earlier_passes(const TopicPartition& partition, const MessageList
   Passes passes = *position.passes;
   while (!passes.empty() && passes.back().rule == rule_number_) passes.pop_back();
   std::erase_if(passes, [&](const Pass& pass) {
-    return !position.runs.contains(pass.rule) && (messages.size() == 0 || pass.last < messages[0].offset ||
-                                                  pass.first > messages[messages.size() - 1].offset);
+    return messages.size() == 0 || pass.last < messages[0].offset || pass.first > messages[messages.size() - 1].offset;
   });
   return passes;
 }
 
-// A partition's records may wait for later messages. Its offset then stays before all of those, so that a
-// successor would read the same run.
 Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
   std::map<TopicPartition, Passes> passes;
   Formats formats = settings_.formats;
@@ -50,14 +51,11 @@ Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
       formats = {std::max(formats.value, own.value), std::max(formats.key, own.key)};
     }
   }
-  const Means means{co_await find_schemas(polled, formats), query_pool_, make_spool_file_, queue_bytes_};
+  const Means means{co_await find_schemas(polled, formats), query_pool_, queue_bytes_};
 
   // Taken after any wait, so that a message may use a column that was added meanwhile.
   load.table = router_.table(table_);
   if (bound_for_ != load.table) {
-    const auto has_run = [](const auto& entry) { return !entry.second.runs.empty(); };
-    if (std::ranges::any_of(positions_, has_run) && bound_for_->epoch != load.table->epoch)
-      throw Error(kStartAgain, "");
     bound_.clear();
     bound_for_ = load.table;
   }
@@ -68,13 +66,13 @@ Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
   if (const auto def = source()) load.terms.author = {{}, "subscription " + def->name};
   std::map<TopicPartition, Plan> plans;
   for (const auto& [partition, earlier] : passes) {
-    Plan& plan = plans[partition] = {.runs = positions_.at(partition).runs};
+    Plan& plan = plans[partition];
     for (const Pass& pass : earlier) {
       const Rule& rule = rules.at(pass.rule);
       readers[pass.rule] = co_await bound_if_it_fits(rule, columns);
       plan.earlier.push_back({pass.rule,
                               {pass.first, pass.last.value()},
-                              co_await bound_if_it_fits(rule, {pass.columns, pass.open_column})});
+                              co_await bound_if_it_fits(as_judge(rule, rule_), {pass.columns, pass.open_column})});
       if (pass.rule != rule_number_ && std::ranges::count(plan.rules, pass.rule) == 0)
         plan.rules.push_back(pass.rule);
     }
@@ -86,7 +84,6 @@ Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
     for (const auto& [partition, some] : *polled) {
       const Plan& plan = plans.at(partition);
       Parcel& parcel = parcels.emplace_back(Parcel{.partition = partition,
-                                                   .runs = plan.runs,
                                                    .first_message = some.first,
                                                    .next_offset = *some.next_offset});
       std::map<uint32_t, MessageList> shares;
@@ -95,17 +92,13 @@ Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
       for (const uint32_t rule : plan.rules) {
         if (!readers.at(rule)) continue;
         const MessageList& share = plan.earlier.empty() ? some.with_values : shares[rule];
-        std::shared_ptr<Run>& run = parcel.runs[rule];
-        const int64_t first = run ? run->first_offset() : share.size() > 0 ? share[0].offset : 0;
-        parcel.decoded.push_back(readers.at(rule)->read(share, partition, means, run));
+        parcel.decoded.push_back(readers.at(rule)->read(share, partition, means));
         if (rule == plan.rules.back() && parcel.decoded.back().has_records())
-          parcel.own = {first, parcel.next_offset - 1};
-        if (!run) parcel.runs.erase(rule);
+          parcel.own = {share[0].offset, parcel.next_offset - 1};
       }
     }
     return parcels;
   });
-  for (const Parcel& parcel : load.parcels) positions_.at(parcel.partition).runs = parcel.runs;
 }
 
 Task<std::shared_ptr<const BoundRule>> Reader::bound(Rule rule, Columns columns) {
@@ -134,25 +127,6 @@ Task<std::shared_ptr<const BoundRule>> Reader::bound_if_it_fits(Rule rule, Colum
         subscription_, error.message());
     co_return bound_[{catalog::number_of(rule), columns}];
   }
-}
-
-// Those that have records ready, as if they had been polled.
-Polled Reader::runs_to_take() {
-  Polled ready;
-  for (const auto& [partition, position] : positions_) {
-    const int64_t next = position.trail.next_offset();
-    const bool is_at_end =
-        position.end > 0 && position.end <= next && runtime_.now() - position.fetched_at >= kEndOfHistory;
-    for (const auto& [rule, run] : position.runs) {
-      const auto goes_on = [&](const Pass& pass) { return pass.rule == rule && pass.last >= next; };
-      const bool is_over = rule != rule_number_ && std::ranges::none_of(position.passes.value(), goes_on);
-      const Timestamp now = runtime_.wall_time();
-      if (!run->has_more() && (is_over || run->is_premature(now) || (is_at_end && !run->is_under_way(now))))
-        run->end();
-      if (run->has_more()) ready[partition].next_offset = next;
-    }
-  }
-  return ready;
 }
 
 }  // namespace millrace::kafka

@@ -1,5 +1,6 @@
 #include "kafka/rule.h"
 
+#include "format/readers/local_times.h"
 #include "kafka/transform.h"
 #include "server/record_stream.h"
 
@@ -35,28 +36,11 @@ feed::Terms BoundRule::terms() const {
   return terms;
 }
 
-Decoded BoundRule::read(const MessageList& messages, const TopicPartition& partition, const Means& means,
-                        std::shared_ptr<Run>& run) const {
-  if (!run) {
-    Decoded decoded = read_each(messages, partition, means);
-    if (!decoded.has_unplaced_times) return decoded;
-    format::ReadOptions options = options_;
-    options.make_spool_file = means.make_spool_file;
-    run = std::make_shared<Run>(std::move(options), messages[0].offset);
-  }
-  Contents contents(formats_, means.schemas, partition.topic);
-  Decoded decoded =
-      messages.size() > 0 ? read_each(run->add(messages, contents), partition, means) : Decoded();
-  run->take(decoded, means.bytes_max / 4);
-  if (run->is_empty()) run.reset();
-  return decoded;
-}
-
 std::set<int64_t> BoundRule::refused(const MessageList& messages, const TopicPartition& partition,
                                      const Means& means) const {
   const auto try_to_read = [&](const MessageList& some) -> std::optional<Decoded> {
     try {
-      return read_each(some, partition, means);
+      return read(some, partition, means);
     } catch (const format::MissingZone&) {
       return std::nullopt;
     }
@@ -68,13 +52,13 @@ std::set<int64_t> BoundRule::refused(const MessageList& messages, const TopicPar
     MessageList one;
     one.add(messages[i]);
     const std::optional<Decoded> alone = try_to_read(one);
-    if (!alone || (!alone->invalid.empty() && !alone->has_records() && !alone->has_unplaced_times))
+    if (!alone || (!alone->invalid.empty() && !alone->has_records()))
       offsets.insert(messages[i].offset);
   }
   return offsets;
 }
 
-Decoded BoundRule::read_each(const MessageList& messages, const TopicPartition& partition,
+Decoded BoundRule::read(const MessageList& messages, const TopicPartition& partition,
                              const Means& means) const {
   Contents contents(formats_, means.schemas, partition.topic);
   return transform_ ? transform(messages, partition, contents, *transform_, means.pool, means.bytes_max)

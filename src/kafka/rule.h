@@ -4,7 +4,7 @@
 
 #include "catalog/model/source_rules.h"
 #include "feed/sender.h"
-#include "kafka/run.h"
+#include "kafka/decode.h"
 #include "kafka/settings.h"
 
 namespace millrace::query {
@@ -30,7 +30,6 @@ inline bool has_open_pass(const catalog::SourceDef& source) {
 struct Means {
   Schemas schemas;
   std::shared_ptr<query::QueryPool> pool;
-  format::MakeSpoolFile make_spool_file;
   size_t bytes_max;  // As for decode().
 };
 
@@ -42,16 +41,13 @@ class BoundRule {
 
   feed::Terms terms() const;
 
-  // Throws format::MissingZone. `run` is the partition's, which is begun and ended as needed.
-  Decoded read(const MessageList& messages, const TopicPartition& partition, const Means& means,
-               std::shared_ptr<Run>& run) const;
-  // The offsets of the messages of which it can make no record, whatever comes before and after them.
+  // Throws format::MissingZone.
+  Decoded read(const MessageList& messages, const TopicPartition& partition, const Means& means) const;
+  // The offsets of the messages of which it can make no record.
   std::set<int64_t> refused(const MessageList& messages, const TopicPartition& partition,
                             const Means& means) const;
 
  private:
-  Decoded read_each(const MessageList& messages, const TopicPartition& partition, const Means& means) const;
-
   Formats formats_;
   format::ReadOptions options_;
   std::shared_ptr<const query::Transform> transform_;

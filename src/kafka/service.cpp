@@ -6,7 +6,6 @@
 #include "partition/clock/client.h"
 #include "partition/table/placement.h"
 #include "runtime/limits.h"
-#include "server/record_stream.h"
 
 namespace millrace::kafka {
 namespace {
@@ -37,7 +36,7 @@ Service::Service(catalog::Service& catalog, consensus::Host& groups, feed::Clien
       runtime_(feeds.router().runtime()),
       vault_(vault),
       surroundings_{catalog, feeds, std::make_shared<Handles>(port_connections_max() * 4 / 5),
-                    queries.memory_pool(), server::spool_files_of(queries)} {
+                    queries.memory_pool()} {
   Rpc& rpc = feeds.router().rpc();
   serving_ = {
       rpc.serve<AskReader>([this](const Caller&, AskReader request) { return answer(request); }),

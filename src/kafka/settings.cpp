@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/finalized.h"
 #include "format/parse.h"
 #include "kafka/handle.h"
 #include "kafka/refuse.h"
@@ -19,7 +20,7 @@ namespace {
 constexpr int64_t kReadersMax = 64;
 constexpr size_t kTopicBytesMax = 249;
 constexpr std::string_view kOptions[] = {"format", "key_format", "schema_registry", "transform", "zone",
-                                         "epoch",  "readers",    "idle_after",      "enabled"};
+                                         "repeated_hour", "epoch",  "readers",    "idle_after",      "enabled"};
 
 Format format_of(std::string_view text, bool of_key) {
   if (text == "json") return Format::kJson;
@@ -68,11 +69,14 @@ void prepare(catalog::SourceDef& source, const catalog::State& state, const std:
              fmt::join(kOptions, ", "));
   }
   const Settings settings = settings_of(source, state);
+  if (source.options.contains("repeated_hour")) refuse_until_finalized("a subscription's repeated_hour");
   if (settings.formats.needs_registry() && registry.empty() && !source.options.contains(kRegistryUrl))
     refuse("Avro and Protobuf need the option schema_registry");
   if (!settings.transform.empty()) {
     if (connection && source.options.contains("epoch"))
       refuse("a transform takes no epoch; use to_timestamp() in it");
+    if (connection && source.options.contains("repeated_hour"))
+      refuse("a transform takes no repeated_hour; have it add the offset to such a time");
     bind_transform(settings, *catalog::find(state.tables, source.table));
   }
   if (!connection) return;
@@ -114,6 +118,7 @@ Settings settings_of(const std::map<std::string, std::string>& options) {
     if (name == "readers") settings.readers = readers_of(value);
     if (name == "idle_after") settings.idle_after = idle_after_of(value);
     if (name == "epoch") settings.values.epoch = format::parse_epoch_unit(value);
+    if (name == "repeated_hour") settings.conventions.repeated_hour = format::parse_hour_pass_of_stream(value);
     if (name == "zone") settings.values.zone = format::parse_load_zone(value);
   }
   return settings;

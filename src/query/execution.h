@@ -29,7 +29,8 @@ struct CopyOptions {
   std::optional<size_t> event_time;
   // The session's, or else the table's. Nothing if neither has one.
   std::optional<std::string> zone;
-  bool is_wide = false;  // See Execution::take_turn().
+  std::optional<std::string> repeated_hour;  // Valid for format::parse_hour_pass().
+  bool is_wide = false;                      // See Execution::take_turn().
 };
 
 // Destroying it cancels the statement. After an exception, or after destroying a task that it returned, only

@@ -62,14 +62,18 @@ size_t RecordStream::piece_bytes() const {
   return std::clamp(share, size_t{16} << 10, size_t{1} << 20);
 }
 
-// What a stream needs beyond its share, it waits for. A long record asks at once for all that it can come to,
-// since many that each had a part could wait for one another for ever.
+// What a stream needs beyond its share, it waits for. A long record asks at once for all that nearly any can
+// come to. Only one whose text is longer than its values may be asks a second time.
 Task<> RecordStream::make_room() {
   constexpr size_t kCopies = 4;
   co_await window_.wait_to_set(reader_->window_bytes(), on_wait_);
-  if (long_record_ || reader_->unfinished_bytes() <= piece_bytes()) co_return;
-  long_record_ = std::make_shared<InputCharge>(runtime_, InputKind::kLongRecord);
-  co_await long_record_->wait_to_set(kCopies * format::kRecordBytesMax, on_wait_);
+  const size_t unfinished = reader_->unfinished_bytes();
+  if (!long_record_ && unfinished > piece_bytes()) {
+    long_record_ = std::make_shared<InputCharge>(runtime_, InputKind::kLongRecord);
+    co_await long_record_->wait_to_set(kCopies * format::kRecordBytesMax, on_wait_);
+  }
+  if (unfinished > format::kRecordBytesMax)
+    co_await long_record_->wait_to_set(kCopies * format::kRecordTextBytesMax, on_wait_);
 }
 
 Task<Bytes> RecordStream::receive() {

@@ -1,9 +1,8 @@
-"""A first pass of the hour that comes twice, sent twice, is told from two true passes."""
+"""A first pass of the hour that comes twice, sent twice, is never taken for the second."""
 
 import pytest
 
 from harness.cluster import Cluster, Response
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters
 
 
@@ -20,20 +19,22 @@ def night(meter: int, *passes: list[int]) -> list[dict[str, object]]:
             for time, kw in [("01:45", 0), *loads, ("03:00", 0), ("03:15", 0)]]
 
 
-def send(meters: Meters, records: list[dict[str, object]]) -> Response:
-    responses = (meters.send(*records) for _ in range(10))
+def send(meters: Meters, records: list[dict[str, object]], stated: str = "in_order") -> Response:
+    parameters = {"repeated_hour": stated} if stated else {}
+    responses = (meters.send(*records, **parameters) for _ in range(10))
     return next(response for response in responses if response.status != 503)
 
 
-@known_issue("hours-5: a first pass that is sent twice is stored as the second, among sound meters")
-def test_a_copied_first_pass_is_not_stored_as_the_second_among_sound_meters(meters: Meters) -> None:
+@pytest.mark.parametrize("stated", ["", "first"])
+def test_a_copied_first_pass_is_not_stored_as_the_second_among_sound_meters(meters: Meters,
+                                                                            stated: str) -> None:
     copied = night(1, [11, 23, 37, 41], [11, 23, 37, 41])
     sound = night(2, [1, 2, 3, 4], [5, 6, 7, 8])
-    send(meters, [record for pair in zip(copied, sound) for record in pair])
+    send(meters, [record for pair in zip(copied, sound) for record in pair], stated)
     second_pass = meters.node.sql(f"""SELECT kw FROM {meters.table} WHERE meter = 1
                                       AND ts >= '2025-10-26 01:00Z' AND ts < '2025-10-26 02:00Z'""")
-    with where_it_shows():
-        assert second_pass == []
+    assert second_pass == []
+    assert meters.count() == 14 or not stated
 
 
 def test_two_passes_that_differ_within_a_quarter_of_an_hour_are_stored(meters: Meters) -> None:

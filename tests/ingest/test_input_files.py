@@ -84,7 +84,8 @@ def test_an_export_loads_once_each_error_has_been_heeded(load: Load, meters: Met
     options = [("zone", "Europe/Berlin")]
     for needed in [[("skip_lines", "1")], [("column", "meter=Zähler")],
                    [("column", "ts=Datum"), ("column", "ts=Uhrzeit"), ("column", "kw=Leistung (kW)")],
-                   [("date_order", "dmy")], [("decimal", "comma")], [("null", "n.v.")]]:
+                   [("date_order", "dmy")], [("decimal", "comma")], [("repeated_hour", "in_order")],
+                   [("null", "n.v.")]]:
         assert needed[0][0] in str(load(EXPORT, *options)).replace("-", "_")
         options += needed
     for _ in range(2):

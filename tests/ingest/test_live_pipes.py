@@ -12,7 +12,6 @@ from harness.cluster import PROGRAM, Cluster, Port, eventually
 from harness.meters import Meters, ndjson, reading
 
 BERLIN = ", zone = 'Europe/Berlin'"
-LONG_NIGHT = "2099-10-25"
 
 
 def pipe(meters: Meters, address: str, *flags: str) -> subprocess.Popen[bytes]:
@@ -25,23 +24,20 @@ def write(feed: subprocess.Popen[bytes], record: object) -> None:
     feed.stdin.write(ndjson([record]).encode())
 
 
-def test_a_time_in_a_repeated_hour_to_come_holds_up_nothing(shared_cluster: Cluster) -> None:
+@pytest.mark.parametrize("night", ["2025-10-26", "2099-10-25"])
+def test_a_time_in_a_repeated_hour_holds_up_nothing(shared_cluster: Cluster, night: str) -> None:
     meters = Meters(shared_cluster[0], BERLIN, view=False)
     with pipe(meters, shared_cluster.addresses, "--on-error", "aside") as feed:
-        write(feed, {"meter": 1, "ts": f"{LONG_NIGHT} 02:30"})
-        write(feed, reading(2, 0))
-        eventually(meters.count, 20)
+        write(feed, {"meter": 1, "ts": f"{night} 02:30"})
+        write(feed, {"meter": 2, "ts": "2025-01-05 10:00"})
+        eventually(meters.count)
     assert meters.aside() == [("invalid",)]
 
 
-def test_a_schedule_for_such_an_hour_is_still_placed(shared_cluster: Cluster) -> None:
+def test_a_live_pipe_takes_no_pass_from_the_order_of_its_rows(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], BERLIN, view=False)
-    with pipe(meters, shared_cluster.addresses, "--on-error", "aside") as feed:
-        for meter in (1, 2):
-            for wall in ("00:00", "01:30", "02:00", "02:30", "02:00", "02:30", "03:00"):
-                write(feed, {"meter": meter, "ts": f"{LONG_NIGHT} {wall}"})
-                time.sleep(0.03)
-    assert meters.aside() == [("future",)] * 14
+    refusal = shared_cluster.run("feed", meters.table, "--repeated-hour", "in_order", input="", check=False)
+    assert refusal.returncode == 1 and "add --hold" in refusal.stderr
 
 
 @pytest.mark.slow

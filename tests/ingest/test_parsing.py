@@ -18,6 +18,7 @@ import pytest
 from harness.cluster import PROGRAM, Cluster, eventually
 from harness.meters import Meters, StrictMeters
 
+IN_ORDER = {"zone": "Europe/Berlin", "repeated_hour": "in_order"}
 NINE = "2026-02-02T09:00:00Z"
 
 
@@ -56,7 +57,7 @@ def test_sending_the_listed_rows_again_saves_every_reading(cluster: Cluster, tim
         cluster[2].kill()
         yield "".join(line for hour in hours[1:] for line in hour)
 
-    status, reply = upload(meters, parts(), zone="Europe/Berlin", feed="north")
+    status, reply = upload(meters, parts(), feed="north", **IN_ORDER)
     assert status == 503, reply
     cluster[1].start()
     cluster[2].start()
@@ -64,7 +65,7 @@ def test_sending_the_listed_rows_again_saves_every_reading(cluster: Cluster, tim
     again = "meter,ts,kw\n" + "".join(rows[row - 1] for row in reply["unacknowledged"])
 
     def is_saved() -> bool:
-        response = meters.post(again, "text/csv", zone="Europe/Berlin", feed="north")
+        response = meters.post(again, "text/csv", feed="north", **IN_ORDER)
         assert response.status in (200, 503), response.json()
         return response.status == 200
 
@@ -86,31 +87,19 @@ def test_a_night_of_many_meters_loads_whole(shared_cluster: Cluster, way: str) -
     text = "meter,ts,kw\n" + "".join(f"{meter},2025-10-26 {time},{number}\n"
                                      for number, time in enumerate(times) for meter in range(20_000))
     if way == "feed":
-        shared_cluster.run("feed", meters.table, "--hold", "--zone", "Europe/Berlin", input=text)
+        shared_cluster.run("feed", meters.table, "--hold", "--zone", "Europe/Berlin",
+                           "--repeated-hour", "in_order", input=text)
     elif way == "http":
-        eventually(lambda: meters.post(text, "text/csv", zone="Europe/Berlin").status == 200)
+        eventually(lambda: meters.post(text, "text/csv", **IN_ORDER).status == 200)
     else:
         with meters.node.connect() as connection:
             connection.execute("SET TIME ZONE 'Europe/Berlin'")
-            statement = f"COPY {meters.table} (meter, ts, kw) FROM STDIN CSV HEADER"
+            statement = f"COPY {meters.table} (meter, ts, kw) FROM STDIN "
+            statement += "(FORMAT csv, HEADER, repeated_hour in_order)"
             with connection.cursor().copy(statement) as copy:
                 copy.write(text)
     right = "extract(epoch FROM ts) = 1761435000 + 1800 * kw"
     assert meters.node.sql(f"SELECT count(*) FROM {meters.table} WHERE {right}") == [(120_000,)]
-
-
-def test_a_pipe_is_waited_for_while_it_is_in_the_repeated_hour(shared_cluster: Cluster) -> None:
-    meters = StrictMeters(shared_cluster[0], ", feed_timeout = '5 seconds'", view=False)
-    feeds = f"SELECT feed, state FROM millrace.feeds WHERE table_name = '{meters.table}' ORDER BY 1"
-    with piped(shared_cluster, meters, "--zone", "Europe/Berlin", "--name", "north") as write:
-        write("meter,ts,kw\n7,2025-10-26 01:00,1\n")
-        eventually(lambda: meters.count() == 1)
-        write("7,2025-10-26 02:00,2\n")
-        meters.save({"meter": 8, "ts": NINE}, feed="south")
-        eventually(lambda: ("south", "silent") in meters.node.sql(feeds))
-        assert ("north", "open") in meters.node.sql(feeds)
-        write("7,2025-10-26 02:00,3\n7,2025-10-26 03:00,4\n7,2025-10-26 04:00,5\n")
-        eventually(lambda: meters.count() == 6)
 
 
 @pytest.mark.parametrize("way", ["feed", "http"])
@@ -254,16 +243,17 @@ def test_a_repeated_midnight_without_colons_is_placed(shared_cluster: Cluster) -
     meters = Meters(shared_cluster[0], view=False)
     hours = "20251025T23", "20251026T00", "20251026T00", "20251026T01"
     rows = "".join(f"7,{hour}{minute:02}00\n" for hour in hours for minute in (0, 15, 30, 45))
-    assert meters.post("meter,ts\n" + rows, "text/csv", zone="Atlantic/Azores").json()["saved"] == 16
+    reply = meters.post("meter,ts\n" + rows, "text/csv", zone="Atlantic/Azores", repeated_hour="in_order")
+    assert reply.json()["saved"] == 16
 
 
 def test_another_timestamp_in_the_repeated_hour_is_right_or_refused(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN until timestamptz")
-    meters.post("meter,ts,until\n1,2025-10-26 01:45,2025-10-26 02:00\n", "text/csv", zone="Europe/Berlin")
+    meters.post("meter,ts,until\n1,2025-10-26 01:45,2025-10-26 02:00\n", "text/csv", **IN_ORDER)
     assert meters.count() == 0
     rows = "meter,ts,until\n1,2025-10-26 01:30,2025-10-26 01:45\n1,2025-10-26 01:45,2025-10-26 02:00\n"
-    assert meters.post(rows, "text/csv", zone="Europe/Berlin").status == 200
+    assert meters.post(rows, "text/csv", **IN_ORDER).status == 200
     assert meters.node.sql(f"SELECT (until - ts)::text FROM {meters.table}") == [("00:15:00",)] * 2
 
 
@@ -272,7 +262,7 @@ def test_another_timestamp_that_is_an_hour_off_its_usual_distance_is_not_misplac
     meters = Meters(shared_cluster[0], view=False)
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN received timestamptz")
     rows = "meter,ts,received\n1,2025-10-26 00:00,2025-10-26 00:01\n2,2025-10-26 01:59,2025-10-26 02:00\n"
-    reply = meters.post(rows, "text/csv", zone="Europe/Berlin")
+    reply = meters.post(rows, "text/csv", **IN_ORDER)
     assert reply.status == 400 and "comes twice" in str(reply.json())
     assert meters.node.sql(f"SELECT 1 FROM {meters.table} WHERE received = '2025-10-26 00:00Z'") == []
 
@@ -286,7 +276,7 @@ def test_an_open_field_in_the_repeated_hour_is_not_restated_by_a_guess(shared_cl
     meters.node.sql(f"CALL restate('{meters.table}', '2025-10-25', '2025-10-27')")
     assert meters.node.sql(f"SELECT (until - ts)::text, extra FROM {meters.table} ORDER BY ts") == [
         ("00:15:00", None), (None, {"until": "2025-10-26 02:00"})]
-    assert meters.post(rows, "text/csv", zone="Europe/Berlin").json()["duplicate"] == 2
+    assert meters.post(rows, "text/csv", **IN_ORDER).json()["duplicate"] == 2
 
 
 def test_the_watermark_is_not_moved_to_the_later_of_two_times(shared_cluster: Cluster) -> None:

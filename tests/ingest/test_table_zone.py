@@ -133,8 +133,9 @@ STREAMS = ["feed", "http", "copy", "pooled copy", "kafka"]
 STATEMENTS = ["values", "select", "pooled values"]
 
 
-def load(cluster: Cluster, way: str, times: list[datetime]) -> tuple[str, list[datetime]]:
-    """Sends them as local times. Gives the error, and the times that are stored, in the order of sending."""
+def load(cluster: Cluster, way: str, times: list[datetime], stated: str = "") -> tuple[str, list[datetime]]:
+    """Sends them as local times, with the `stated` pass. Gives the error or the causes of invalid rows, and
+    the times that are stored, in the order of sending."""
     rows = [(f"{time.astimezone(ZoneInfo('Europe/Berlin')):%F %T}", kw) for kw, time in enumerate(times)]
     csv = "meter,ts,kw\n" + "".join(f"1,{local},{kw}\n" for local, kw in rows)
     values = "VALUES " + ", ".join(f"(1, '{local}', {kw})" for local, kw in rows)
@@ -144,21 +145,27 @@ def load(cluster: Cluster, way: str, times: list[datetime]) -> tuple[str, list[d
             other.execute("SET TimeZone = 'Asia/Tokyo'")
         with psycopg.connect(pooler if "pooled" in way else cluster[0].dsn, autocommit=True) as client:
             if way == "feed":
-                cluster.run("feed", topic.table, input=csv)
+                flags = ["--hold", "--repeated-hour", stated] if stated else []
+                cluster.run("feed", topic.table, "--on-error", "aside", *flags, input=csv)
             elif way == "http":
-                eventually(lambda: topic.post(csv, "text/csv").status == 200)
+                parameters = {"on_error": "aside", "repeated_hour": stated}
+                eventually(lambda: topic.post(csv, "text/csv", **parameters).status == 200)
             elif way == "kafka":
                 broker.produce(topic.table, 0, (json.dumps({"meter": 1, "ts": t, "kw": k}) for t, k in rows))
-                topic.subscribe()
+                topic.subscribe(stated and f", repeated_hour = '{stated}'")
                 eventually(lambda: topic.committed() == len(rows))
             elif "copy" in way:
-                command = f"COPY {topic.table} (meter, ts, kw) FROM STDIN CSV HEADER"
-                with client.cursor().copy(command.encode()) as copy:
-                    copy.write(csv)
+                command = f"COPY {topic.table} (meter, ts, kw) FROM STDIN (FORMAT csv, HEADER"
+                command += f", repeated_hour {stated})" if stated else ")"
+                with client.transaction():
+                    client.execute("SET LOCAL millrace.on_error = 'aside'")
+                    with client.cursor().copy(command.encode()) as copy:
+                        copy.write(csv)
             else:
                 staged = f"SELECT m, raw::timestamptz, kw FROM ({values}) AS v(m, raw, kw)"
                 answer = ask(client, f"INSERT INTO {topic.table} {staged if way == 'select' else values}")
                 error = answer.error or ""
+        error += "".join(cause for cause, in topic.aside("aside_cause"))
         return error, [time for time, in cluster[0].sql(f"SELECT ts FROM {topic.table} ORDER BY kw")]
 
 
@@ -168,9 +175,36 @@ def test_clear_local_times_give_the_same_records_by_every_way_in(shared_cluster:
     assert load(shared_cluster, way, clear) == ("", clear)
 
 
-@pytest.mark.parametrize("way", [*STREAMS, *STATEMENTS])
-def test_the_repeated_hour_is_placed_by_order_or_refused_whole(shared_cluster: Cluster, way: str) -> None:
-    assert load(shared_cluster, way, NIGHT) == (("", NIGHT) if way in STREAMS else ("22007", []))
+@pytest.mark.parametrize("way", STATEMENTS)
+def test_an_insert_refuses_the_repeated_hour(shared_cluster: Cluster, way: str) -> None:
+    assert load(shared_cluster, way, NIGHT) == ("22007", [])
+
+
+@pytest.mark.parametrize("way", STREAMS)
+def test_the_repeated_hour_is_invalid_and_its_cause_names_the_remedies(shared_cluster: Cluster,
+                                                                       way: str) -> None:
+    causes, stored = load(shared_cluster, way, NIGHT)
+    assert stored == [time for time in NIGHT if time.hour not in (0, 1)]
+    option = "--repeated-hour" if way == "feed" else "repeated_hour"
+    assert causes.count("comes twice") == causes.count("with its offset") == causes.count(option) == 4
+
+
+@pytest.mark.parametrize("way, stated", [(way, stated) for way in ("feed", "http", "copy", "kafka")
+                                         for stated in ("first", "second", "in_order")][:-1])
+def test_a_load_can_state_the_pass(shared_cluster: Cluster, way: str, stated: str) -> None:
+    times = [time for time in NIGHT if time.hour != {"first": 1, "second": 0}.get(stated)]
+    assert load(shared_cluster, way, times, stated) == ("", times)
+
+
+@pytest.mark.parametrize("command, refusal", [
+    ("COPY {} FROM STDIN (repeated_hour third)", "must be first, second or in_order"),
+    ("COPY {} (meter) FROM STDIN (repeated_hour in_order)", "needs the event time"),
+    ("COPY {} TO STDOUT (repeated_hour first)", "only for COPY FROM"),
+    ("CREATE SUBSCRIPTION s CONNECTION 'bootstrap.servers=127.0.0.1:1' PUBLICATION t "
+     "WITH (table = {}, enabled = false, repeated_hour = in_order)", "needs a whole file")])
+def test_a_pass_that_cannot_apply_is_refused(session: Connection, table: str, command: str,
+                                             refusal: str) -> None:
+    assert refusal in ask(session, command.format(table)).message
 
 
 def test_three_times_that_read_the_same_backwards_need_a_neighbour(shared_cluster: Cluster) -> None:
@@ -178,7 +212,8 @@ def test_three_times_that_read_the_same_backwards_need_a_neighbour(shared_cluste
 
     def post(*times: str) -> str:
         rows = "".join(f"1,2025-10-26 {time},{kw}\n" for kw, time in enumerate(times))
-        return str(meters.post("meter,ts,kw\n" + rows, "text/csv").json().get("error"))
+        reply = meters.post("meter,ts,kw\n" + rows, "text/csv", repeated_hour="in_order")
+        return str(reply.json().get("error"))
 
     assert "comes twice" in post("02:00", "02:30", "02:00") and meters.count() == 0
     assert post("01:30", "02:00", "02:30", "02:00") == "None" and meters.count() == 4

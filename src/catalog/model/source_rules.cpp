@@ -21,7 +21,7 @@ bool is_disabled_since_upgrade(const SourceDef& source) {
 
 SourceDef::Rule rule_of(const SourceDef& source, const partition::TableDef& table) {
   SourceDef::Rule rule;
-  for (const char* name : {"format", "key_format", "transform", "zone", "epoch"}) {
+  for (const char* name : {"format", "key_format", "transform", "zone", "repeated_hour", "epoch"}) {
     if (source.options.contains(name)) rule[name] = source.options.at(name);
   }
   if (table.options.zone && !rule.contains("zone")) rule[kTableZone] = *table.options.zone;

@@ -32,6 +32,17 @@ TEST_F(RowsTest, RefusesATimeThatItsZoneHasTwiceOrSkips) {
   EXPECT_EQ(rows_.take().rows, 1);
 }
 
+TEST_F(RowsTest, ATimeThatComesTwiceIsInTheStatedPass) {
+  constexpr int64_t kFirst = 1'792'886'400'000'000;  // 2026-10-25T00:00:00Z
+  for (const auto& [pass, later_by] : {std::pair("first", 0h), std::pair("second", 1h)}) {
+    rows_ = Rows(table(), "Europe/Berlin", pass);
+    add(int64_t{1}, "2026-10-25 02:00");
+    EXPECT_THROW(add(int64_t{1}, "2026-03-29 02:30"), Error);
+    EXPECT_EQ(Duration(rows_.take().columns[1].as<int64_t>()[0] - kFirst), later_by);
+  }
+  EXPECT_THROW(Rows(table(), "Europe/Berlin", "in_order"), Error);
+}
+
 TEST_F(RowsTest, AnEventTimeGoesByTheFeedsZoneAndThenByTheTables) {
   EXPECT_THROW(add(int64_t{1}, "1970-01-02 00:00"), Error);
   EXPECT_TRUE(rows_.empty());

@@ -21,6 +21,8 @@ bool can_grow(Type type) {
   return type.id == TypeId::kJsonb || (type.id == TypeId::kNumeric && type.layout() == Layout::kString);
 }
 
+Error record_too_large() { return {sqlstate::kLimitExceeded, "the record is longer than 1 MiB"}; }
+
 bool is_json(std::string_view text) {
   simdjson::dom::parser parser;
   return parser.parse(text.data(), text.size()).error() == simdjson::SUCCESS;
@@ -118,8 +120,13 @@ void refuse_span_of_time(std::string_view text, const Options& values) {
 }
 
 Cells::Cells(const ReadOptions& options) : options_(options) {
-  if (options.event_time && options.values.zone != absl::UTCTimeZone())
-    local_times_.emplace(options.values, options.conventions, options.now);
+  const HourPass pass = options.conventions.repeated_hour;
+  if (options.event_time || !options.key.empty() || pass != HourPass::kUnstated)
+    local_times_.emplace(options.values, options.conventions, options.syntax >= Syntax::kCopyCsv);
+  if (pass == HourPass::kInOrder && options.values.zone != absl::UTCTimeZone()) {
+    invariant(options.event_time.has_value(), "rows are in order only by an event time");
+    ordered_times_.emplace(options.values, options.conventions);
+  }
   lay_out_columns();
 }
 
@@ -140,7 +147,7 @@ void Cells::lay_out_columns() {
   for (size_t column = 0; column < width_; ++column) {
     const Type type = options_.schema[column].type;
     readers_.push_back({ValueParser(type, options_.values), rule_of(options_.rules, column).length_max});
-    if (local_times_ && column != options_.event_time && type.id == TypeId::kTimestamp)
+    if (ordered_times_ && column != options_.event_time && type.id == TypeId::kTimestamp)
       other_time_columns_.push_back(column);
   }
   write_out_defaults();
@@ -250,8 +257,8 @@ void Cells::fill_open_column() {
 }
 
 void Cells::end_unusual_record(std::string_view raw) {
-  if (raw.size() > kRecordBytesMax)
-    fault_ = Error(sqlstate::kLimitExceeded, "the record is longer than 1 MiB");
+  if (raw.size() > kRecordTextBytesMax) fault_ = record_too_large();
+  if (raw.size() > kLongBytes || undeclared_.size() > kLongBytes) long_rows_.push_back(rows_);
   if (!parts_.empty()) join_parts();
   if (!undeclared_.empty()) fill_open_column();
   if (!spellings_.empty()) records_.spellings.of_row[size()] = spellings_;
@@ -326,11 +333,9 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     if (!is_copy) refuse_span_of_time(cell, options_.values);
     const int64_t time =
         is_copy ? parse_timestamp(cell, options_.values) : parse_loaded_timestamp(cell, options_.values);
-    if (options_.event_time) refuse_unclear_time_of_other_zone(cell, options_.values, options_.conventions);
     has_used_zone_ = has_used_zone_ || needs_zone(cell, options_.values);
     if (lacks_zone(column) && needs_zone(cell, options_.values)) throw MissingZone(cell);
-    if (local_times_) local_times_->check_exists(cell, time, column != options_.event_time);
-    out.add(time);
+    out.add(local_times_ ? local_times_->place(cell, time, column != options_.event_time) : time);
   } else {
     // Data frames write whole numbers as 101.0 once their column has a gap.
     if (is_integer(type) && options_.syntax < Syntax::kCopyCsv && cell.ends_with(".0")) cell.remove_suffix(2);
@@ -446,18 +451,18 @@ Error Cells::located(size_t row, const Fault& fault) const {
                printable(fault.cause.message(), 600));
 }
 
-void Cells::observe_local_times() {
+void Cells::observe_event_times() {
   const size_t column = *options_.event_time;
   const Column times = builder_[column].borrow();
   for (size_t row = 0; row < rows_; ++row) {
     const size_t in_step = converted_rows_ + row;
     if (times.is_null(in_step)) continue;
-    std::optional<Doubt> doubt =
-        local_times_->observe(records_.first_row + in_step, origins_[row].raw, cells_[row * width_ + column],
-                              times.as<int64_t>()[in_step], [&] { return series_of(row); });
+    std::optional<Doubt> doubt = ordered_times_->observe(
+        records_.first_row + in_step, origins_[row].raw, cells_[row * width_ + column],
+        times.as<int64_t>()[in_step], [&] { return series_of(row); });
     if (faults_.contains(row)) continue;
     observe_other_times(row, doubt ? std::nullopt : std::optional(times.as<int64_t>()[in_step]));
-    if (doubt) local_times_->add_doubt(located(row, column, std::move(*doubt)));
+    if (doubt) ordered_times_->add_doubt(located(row, column, std::move(*doubt)));
   }
 }
 
@@ -485,6 +490,15 @@ Doubt Cells::located(size_t row, size_t column, Doubt doubt) const {
   return doubt;
 }
 
+void Cells::refuse_large_records() {
+  for (const size_t row : std::exchange(long_rows_, {})) {
+    size_t bytes = 0;
+    for (size_t column = 0; column < width_; ++column)
+      bytes += value_bytes(builder_[column].borrow(), converted_rows_ + row);
+    if (bytes > kRecordBytesMax) faults_.try_emplace(row, Fault{record_too_large()});
+  }
+}
+
 void Cells::convert_block() {
   const Conventions& said = options_.conventions;
   const size_t growth_before = step_growth_;
@@ -495,7 +509,8 @@ void Cells::convert_block() {
   }
   if (step_growth_ - growth_before > kGrowthBytesMax) block_rows_ = 1;  // So that steps end in time.
   step_growth_ += rows_ * default_string_bytes_;
-  if (local_times_ && rows_ > 0 && options_.syntax != Syntax::kCopyBinary) observe_local_times();
+  if (!long_rows_.empty()) refuse_large_records();
+  if (ordered_times_ && rows_ > 0) observe_event_times();
   for (const auto& [row, fault] : faults_) {
     if (fault.lacks_zone) throw MissingZone(located(row, fault));
     if (!options_.keep_invalid) throw located(row, fault);

@@ -10,6 +10,7 @@
 #include "format/printable.h"
 #include "format/readers/field_names.h"
 #include "format/readers/new_fields.h"
+#include "format/readers/ordered_times.h"
 #include "format/readers/other_times.h"
 #include "format/readers/plain_values.h"
 #include "format/readers/record_reader.h"
@@ -40,10 +41,10 @@ class Cells {
   NewFields& new_fields() { return new_fields_; }
   // What it holds from one step to the next.
   size_t remembered_bytes() const {
-    return (local_times_ ? local_times_->memory_bytes() : 0) + other_times_.memory_bytes();
+    return (ordered_times_ ? ordered_times_->memory_bytes() : 0) + other_times_.memory_bytes();
   }
-  // Null unless event times are in a zone other than UTC.
-  LocalTimes* local_times() { return local_times_ ? &*local_times_ : nullptr; }
+  // Null unless the order of the rows places their local times.
+  OrderedTimes* ordered_times() { return ordered_times_ ? &*ordered_times_ : nullptr; }
   OtherTimes& other_times() { return other_times_; }
   // Those of columns besides the event time, since the last call, in the order of their rows.
   std::vector<Doubt> take_other_doubts() { return std::exchange(other_doubts_, {}); }
@@ -84,8 +85,7 @@ class Cells {
   bool rejected() const { return fault_.has_value(); }
   // A record that is begun but never ended, because it is blank or not whole yet, leaves no trace.
   void end_record(uint64_t line, std::string_view raw) {
-    if (raw.size() > kRecordBytesMax || !undeclared_.empty() || !parts_.empty() || fault_)
-      end_unusual_record(raw);
+    if (raw.size() > kLongBytes || !undeclared_.empty() || !parts_.empty() || fault_) end_unusual_record(raw);
     origins_[rows_++] = {line, raw};
     if (rows_ == block_rows_) convert_block();
   }
@@ -106,7 +106,7 @@ class Cells {
       std::string_view* record = &cells_[row * width];
       for (uint64_t number = first_line; row < end; ++row, ++number, record += width) {
         const size_t size = cut(rest, std::span(record, width));
-        if (size == 0 || size > kRecordBytesMax) break;
+        if (size == 0 || size > kLongBytes) break;
         const size_t newline = size + (rest.data()[size] == '\r' ? 1 : 0);
         if (newline >= rest.size() || rest[newline] != '\n') break;
         origins_[row] = {number, {rest.data(), size}};
@@ -132,6 +132,8 @@ class Cells {
   Records take();
 
  private:
+  // A record with less text than this, and as little for its open column, cannot pass kRecordBytesMax.
+  static constexpr size_t kLongBytes = kRecordBytesMax / 8;
   static constexpr size_t kStepCellsMax = 200'000;
   static constexpr size_t kStepInvalidMax = 2000;
   static constexpr size_t kInvalidRowBytes = 512;
@@ -171,7 +173,8 @@ class Cells {
   void join_parts();
   void follow_conventions(size_t column);
   void convert_block();
-  void observe_local_times();
+  void refuse_large_records();
+  void observe_event_times();
   void observe_other_times(size_t row, std::optional<int64_t> event_time);
   Doubt located(size_t row, size_t column, Doubt doubt) const;
   void convert_column(size_t column);
@@ -197,7 +200,9 @@ class Cells {
   size_t default_string_bytes_ = 0;
   std::optional<FieldNames> names_;
   NewFields new_fields_{options_};
-  std::optional<LocalTimes> local_times_;  // Unless the zone is UTC.
+  std::optional<LocalTimes>
+      local_times_;  // Unless they are read as in PostgreSQL, as a reference table's are.
+  std::optional<OrderedTimes> ordered_times_;
   bool has_used_zone_ = false;
   std::vector<size_t> other_time_columns_;
   OtherTimes other_times_{options_.values, options_.conventions};
@@ -218,6 +223,7 @@ class Cells {
   size_t rows_ = 0;
   std::array<Origin, kBlockRowsMax> origins_;
   std::array<size_t, kBlockRowsMax> growth_of_row_{};
+  std::vector<size_t> long_rows_;   // See kLongBytes.
   std::map<size_t, Fault> faults_;  // By row.
   Buffer kept_;
   std::vector<Buffer> kept_earlier_;

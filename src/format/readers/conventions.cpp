@@ -52,6 +52,8 @@ void set_decimal(Text value, Options&, Conventions& conventions) {
 constexpr InputOption kOptions[] = {
     {"zone", "ZONE", "The zone of times that name none, such as Europe/Berlin. By default the table's", false,
      set_zone},
+    {"repeated_hour", "first|second|in_order", "The pass of local times in the hour that comes twice", false,
+     [](Text value, Options&, Conventions& to) { to.repeated_hour = parse_hour_pass(value); }},
     {"date_order", "dmy|mdy|ymd", "For dates such as 03/04/2027", false,
      [](Text value, Options& values, Conventions&) { values.date_order = parse_date_order(value); }},
     {"epoch", "s|ms|us", "The unit of timestamps that are numbers", false,
@@ -72,6 +74,19 @@ constexpr InputOption kOptions[] = {
 }  // namespace
 
 std::span<const InputOption> input_options() { return kOptions; }
+
+HourPass parse_hour_pass(Text text) {
+  if (text == "first") return HourPass::kFirst;
+  if (text == "second") return HourPass::kSecond;
+  if (text != "in_order") refuse("repeated_hour", "first, second or in_order", text);
+  return HourPass::kInOrder;
+}
+
+HourPass parse_hour_pass_of_stream(Text text) {
+  if (text != "first" && text != "second")
+    refuse("repeated_hour", "first or second here, since in_order needs a whole file or request", text);
+  return parse_hour_pass(text);
+}
 
 // PostgreSQL's "UTC+2" counts the other way than an offset does, and so is refused.
 absl::TimeZone parse_load_zone(Text text) {

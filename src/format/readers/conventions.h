@@ -10,6 +10,19 @@
 
 namespace millrace::format {
 
+// Which pass a load's local times are in, where clocks go back and an hour comes twice.
+enum class HourPass : uint8_t {
+  kUnstated,  // Such a time is invalid.
+  kFirst,
+  kSecond,
+  kInOrder,  // The input has both passes, and the order of its rows tells them apart.
+};
+
+// "first", "second" or "in_order". Throws kInvalidParameter.
+HourPass parse_hour_pass(std::string_view text);
+// The same for a stream without end, whose rows cannot wait for later ones. It refuses "in_order".
+HourPass parse_hour_pass_of_stream(std::string_view text);
+
 struct Conventions {
   // How the sender writes an option, so that a message can name the one that would help.
   enum class Spelling : uint8_t { kHasNoOptions, kFlag, kParameter };
@@ -28,6 +41,7 @@ struct Conventions {
   std::vector<std::string> null_words;
   bool decimal_comma = false;
   bool names_zone = false;  // It then takes the place of the table's.
+  HourPass repeated_hour = HourPass::kUnstated;
 
   // The end of a message, such as "; if it is a date, give --date-order dmy". Empty if there are no options.
   std::string advise(std::string_view condition, std::string_view option, std::string_view value) const;

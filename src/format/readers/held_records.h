@@ -1,6 +1,7 @@
 // Records wait here, in their order, while the times of some depend on rows that are yet to come.
 #pragma once
 
+#include "format/readers/ordered_times.h"
 #include "format/readers/other_times.h"
 #include "format/readers/record_reader.h"
 
@@ -8,7 +9,7 @@ namespace millrace::format {
 
 class HeldRecords {
  public:
-  HeldRecords(const ReadOptions& options, LocalTimes& times, OtherTimes& others)
+  HeldRecords(const ReadOptions& options, OrderedTimes& times, OtherTimes& others)
       : options_(options), times_(times), others_(others), spool_(options.make_spool_file) {}
 
   bool empty() const { return spool_.empty(); }
@@ -25,7 +26,7 @@ class HeldRecords {
   void place_others(Records& records, const std::vector<Doubt>& doubts);
 
   const ReadOptions& options_;
-  LocalTimes& times_;
+  OrderedTimes& times_;
   OtherTimes& others_;
   Spool spool_;
   std::deque<uint64_t> stretches_needed_;  // For each piece of the spool, how many must have been settled.

@@ -192,7 +192,7 @@ void JsonObjectReader::read(std::string_view text) {
   begin_record();
   try {
     if (!text.starts_with('{')) throw Error(kBadRecord, "a record must be a JSON object");
-    if (text.size() <= kRecordBytesMax) read_object(text);
+    if (text.size() <= kRecordTextBytesMax) read_object(text);
   } catch (const simdjson::simdjson_error& error) {
     cells_.reject(Error(sqlstate::kInvalidText, "invalid JSON: {}", error.what()));
   } catch (const Error& error) {

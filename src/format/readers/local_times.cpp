@@ -21,6 +21,15 @@ std::optional<absl::Time> wall_time(std::string_view text, Options values) {
   return absl::FromUnixMicros(micros);
 }
 
+using Kind = absl::TimeZone::TimeInfo::CivilKind;
+
+// How often the clocks show a valid timestamp. One with an offset is unique.
+Kind kind_of(std::string_view text, Options values) {
+  values.zone = zone_named_in(text, values.date_order).value_or(values.zone);
+  const std::optional<absl::Time> wall = wall_time(text, values);
+  return wall ? values.zone.At(absl::UTCTimeZone().At(*wall).cs).kind : Kind::UNIQUE;
+}
+
 }  // namespace
 
 bool is_local_time(std::string_view text, const Options& values) {
@@ -49,16 +58,12 @@ void refuse_unclear_time(std::string_view text, Options values) {
   if (const std::optional<absl::Time> wall = wall_time(text, values)) refuse_unclear_time(*wall, values.zone);
 }
 
-void refuse_unclear_time_of_other_zone(std::string_view text, const Options& values,
-                                       const Conventions& conventions) {
-  const std::optional<absl::TimeZone> zone = zone_named_in(text, values.date_order);
-  if (!zone || zone == values.zone) return;
-  try {
-    refuse_unclear_time(text, values);
-  } catch (const Error& error) {
-    throw Error(error.code(), "{}{}", error.message(),
-                conventions.advise("to have it placed by the rows around it", "zone", zone_name(*zone)));
-  }
+int64_t parse_in_pass(std::string_view text, const Options& values, HourPass pass) {
+  const int64_t later = parse_timestamp(text, values);
+  if ((pass == HourPass::kFirst || pass == HourPass::kSecond) && kind_of(text, values) == Kind::REPEATED)
+    return pass == HourPass::kFirst ? parse_earliest(text, values) : later;
+  refuse_unclear_time(text, values);
+  return later;
 }
 
 int64_t parse_earliest(std::string_view text, Options values) {
@@ -86,89 +91,36 @@ const std::optional<ClockChange>& ClockChanges::near(int64_t micros) {
   return change_;
 }
 
-void LocalTimes::check_exists(std::string_view text, int64_t micros, bool may_be_end) {
+// Only a time that names another zone, or is close to a change of the clocks, needs a second look.
+int64_t LocalTimes::place(std::string_view text, int64_t micros, bool may_be_end) {
+  if (zone_named_in(text, values_.date_order).value_or(values_.zone) != values_.zone)
+    return place_unclear(text);
+  if (values_.zone == absl::UTCTimeZone()) return micros;
   const std::optional<ClockChange>& change = changes_.near(micros);
-  if (!change || micros < change->at || micros >= change->at - change->back_by) return;
-  if (may_be_end && micros == change->at) return;
-  const std::optional<absl::Time> wall = wall_time(text, values_);
-  if (wall && values_.zone.At(absl::UTCTimeZone().At(*wall).cs).kind == absl::TimeZone::TimeInfo::SKIPPED) {
-    throw Error(kDatetimeOverflow, "there is no \"{}\" in {}, since the clocks went forward{}", excerpt(text),
-                zone_name(values_.zone), conventions_.advise("if the meter's did not", "zone", "+HH:MM"));
-  }
+  if (!change || micros < change->at || micros >= change->at + std::abs(change->back_by)) return micros;
+  if (change->back_by > 0)
+    return conventions_.repeated_hour == HourPass::kInOrder ? micros : place_unclear(text);
+  if ((may_be_end && micros == change->at) || kind_of(text, values_) != Kind::SKIPPED) return micros;
+  throw Error(kDatetimeOverflow, "there is no \"{}\" in {}, since the clocks went forward{}", excerpt(text),
+              zone_name(values_.zone), conventions_.advise("if the meter's did not", "zone", "+HH:MM"));
 }
 
-void LocalTimes::note_side(ClockChange change, int64_t micros, absl::FunctionRef<uint64_t()> series) {
-  if (micros < change.at - change.back_by) {
-    if (!past_.empty()) past_.erase(series() ^ change.at);
-  } else if (micros > change.at + change.back_by && micros <= change.at + 6 * change.back_by &&
-             past_.size() < RepeatedHour::kSeriesMax) {
-    past_.insert(series() ^ change.at);
-  }
+int64_t LocalTimes::place_unclear(std::string_view text) const try {
+  return parse_in_pass(text, values_, conventions_.repeated_hour);
+} catch (const Error& error) {
+  if (kind_of(text, values_) != Kind::REPEATED) throw;
+  throw Error(error.code(), "{}{}", error.message(),
+              remedies(zone_named_in(text, values_.date_order).value_or(values_.zone)));
 }
 
-// A local time that is one of two has been parsed as the later.
-std::optional<Doubt> LocalTimes::observe(uint64_t row, std::string_view line, std::string_view text,
-                                         int64_t micros, absl::FunctionRef<uint64_t()> series) {
-  const std::optional<ClockChange>& near = changes_.near(micros);
-  if (near && near->back_by > 0) note_side(*near, micros, series);
-  if (near && near->back_by > 0 && (!open_ || open_->change.at != near->at) &&
-      micros <= near->at + near->back_by &&
-      RepeatedHour::is_close_before(micros - near->at + near->back_by, near->back_by)) {
-    settle();
-    open_ = {*near, {near->back_by, row}};
-  }
-  if (!open_) return std::nullopt;
-  const auto [at, length] = open_->change;
-  if (micros < at - length) {
-    open_->rows.add_before(series(), micros - at + length);
-    // The input has turned back from an hour that is yet to come, and no row may pass it until then.
-    if (now_ && !RepeatedHour::is_close_before(micros - at + length, length) &&
-        now_() < timestamp(at - 2 * length))
-      settle();
-  } else if (micros > at + length) {
-    open_->rows.add_after(series(), micros - at);
-    if (!open_->rows.is_open()) settle();
-  } else if (micros >= at && is_local_time(text, values_)) {
-    Doubt doubt{.row = row, .series = series(), .stretch = settled_stretches()};
-    open_->rows.add_within(row, doubt.series, checksum(trim(line)), micros - at,
-                           past_.contains(doubt.series ^ at));
-    return doubt;
-  }
-  return std::nullopt;
-}
-
-void LocalTimes::add_doubt(Doubt doubt) {
-  open_->has_doubts = true;
-  doubts_.push_back(std::move(doubt));
-}
-
-void LocalTimes::settle() {
-  if (open_ && open_->has_doubts) {
-    open_->rows.settle(habits_);
-    settled_bytes_ += open_->rows.memory_bytes();
-    settled_.push_back(std::move(*open_));
-  }
-  open_.reset();
-}
-
-void LocalTimes::forget_before(uint64_t stretch) {
-  for (; forgotten_ < stretch; ++forgotten_) {
-    settled_bytes_ -= settled_.front().rows.memory_bytes();
-    settled_.pop_front();
-  }
-}
-
-Result<int64_t> LocalTimes::place(const Doubt& doubt, int64_t micros) {
-  forget_before(doubt.stretch);
-  const Stretch& stretch = settled_.front();
-  if (const std::optional<Pass> pass =
-          stretch.rows.pass_of(doubt.row, doubt.series, micros - stretch.change.at))
-    return pass == Pass::kFirst ? micros - stretch.change.back_by : micros;
-  return fail(kInvalidDatetime,
-              "{} comes twice in {}, and the rows do not show which is meant: send both passes of the hour "
-              "together, in order and without repeats, or write its times with their offsets{}",
-              absl::FormatTime("%Y-%m-%d %H:%M:%E*S", absl::FromUnixMicros(micros), values_.zone),
-              zone_name(values_.zone), conventions_.advise("for one of the two alone", "zone", "+HH:MM"));
+// Besides an offset, for a time that comes twice in `zone`.
+std::string LocalTimes::remedies(const absl::TimeZone& zone) const {
+  if (conventions_.repeated_hour == HourPass::kInOrder)
+    return conventions_.advise("to have it placed by the rows around it", "zone", zone_name(zone));
+  if (is_copy_) return "; or to state its pass, give the option repeated_hour first, second or in_order";
+  if (conventions_.spelling == Conventions::Spelling::kHasNoOptions)
+    return "; or to state its pass, give a transform that adds the offset, or repeated_hour first or second";
+  return conventions_.advise("or to state its pass", "repeated_hour", "first, second or in_order");
 }
 
 }  // namespace millrace::format

@@ -49,7 +49,8 @@ class RecordReader::Impl {
   explicit Impl(ReadOptions options) : options_(std::move(options)) {
     if (options_.syntax == Syntax::kDetect && !options_.conventions.header.empty())
       options_.syntax = Syntax::kCsv;
-    if (LocalTimes* const times = cells_.local_times()) held_.emplace(options_, *times, cells_.other_times());
+    if (OrderedTimes* const times = cells_.ordered_times())
+      held_.emplace(options_, *times, cells_.other_times());
   }
 
   void push(Bytes chunk) {
@@ -84,7 +85,7 @@ class RecordReader::Impl {
     if (awaits_columns()) return std::nullopt;
     if (starved_ && !refill(text_bytes)) {
       if (!last_ || !held_) return std::nullopt;
-      cells_.local_times()->settle();
+      cells_.ordered_times()->settle();
       return release();
     }
     cells_.begin_step(text_bytes);
@@ -95,9 +96,6 @@ class RecordReader::Impl {
   }
 
   bool holds_records() const { return awaits_checksum() || (held_ && !held_->empty()); }
-  std::optional<int64_t> awaited_change() {
-    return held_ ? cells_.local_times()->awaited_change() : std::nullopt;
-  }
   bool awaits_checksum() const { return input_.holds_input(); }
   size_t unfinished_bytes() const { return starved_ ? rest().size() : 0; }
   size_t window_bytes() const { return input_.window_bytes() + cells_.remembered_bytes(); }
@@ -195,7 +193,7 @@ class RecordReader::Impl {
       starved_ = taken == 0;
     }
     // One byte more may be the first half of a CRLF.
-    if (starved_ && !awaits_columns() && rest().size() > kRecordBytesMax + 1) reject_endless_record();
+    if (starved_ && !awaits_columns() && rest().size() > kRecordTextBytesMax + 1) reject_endless_record();
   }
 
   void reject_endless_record() {
@@ -243,7 +241,6 @@ std::optional<Records> RecordReader::next(size_t text_bytes) { return impl_->nex
 size_t RecordReader::unfinished_bytes() const { return impl_->unfinished_bytes(); }
 size_t RecordReader::window_bytes() const { return impl_->window_bytes(); }
 bool RecordReader::holds_records() const { return impl_->holds_records(); }
-std::optional<int64_t> RecordReader::awaited_change() const { return impl_->awaited_change(); }
 bool RecordReader::awaits_checksum() const { return impl_->awaits_checksum(); }
 bool RecordReader::awaits_columns() const { return impl_->awaits_columns(); }
 void RecordReader::resume() { impl_->resume(); }

@@ -11,10 +11,9 @@
 #include "format/readers/conventions.h"
 #include "format/readers/spellings.h"
 #include "format/readers/spool.h"
+#include "format/record_size.h"
 
 namespace millrace::format {
-
-inline constexpr size_t kRecordBytesMax = size_t{1} << 20;
 
 enum class Syntax : uint8_t {
   kDetect,  // One of the next three, by how the input starts.
@@ -50,7 +49,7 @@ struct ReadOptions {
   // Whether nobody has said what `values.zone` is. An event time that needs it then stops the reading with
   // MissingZone, even if invalid records are kept: the rest would go the same way.
   bool lacks_zone = false;
-  Conventions conventions;  // Not for the COPY syntaxes.
+  Conventions conventions;  // The COPY syntaxes take only `repeated_hour`.
   // Whether reading goes on after an invalid record.
   bool keep_invalid = false;
   // Whether the input would also end if its writer were killed, so that only a line end shows a row to be
@@ -58,8 +57,6 @@ struct ReadOptions {
   bool may_be_cut = false;
   // Whether JSON waits at a field that may have become a column: see RecordReader::awaits_columns().
   bool may_gain_columns = false;
-  // For an input that has no end, so that a wrong clock cannot make it wait for an hour that is months ahead.
-  std::function<Timestamp()> now;
   ReadAgain read_again;           // If the input allows it.
   MakeSpoolFile make_spool_file;  // For input that has to wait. Without it, that stays in memory.
 };
@@ -118,8 +115,6 @@ class RecordReader {
   std::optional<Records> next(size_t text_bytes = kRecordBytesMax);
   // Whether records wait for later input: to show what they mean, or for the checksum of their compression.
   bool holds_records() const;
-  // The change of the clocks, in microseconds, past which the input has yet to go.
-  std::optional<int64_t> awaited_change() const;
   bool awaits_checksum() const;
   // Whether it has stopped before a record with an undeclared field, until resume(). It does so once for each
   // piece of input, and under an open column only at a name that it has not met.

@@ -17,6 +17,7 @@ std::vector<std::string> read_across_new_column(std::string_view input, size_t p
                        .key = {0, 1},
                        .event_time = 1,
                        .values = {.zone = find_zone("Europe/Berlin")},
+                       .conventions = {.repeated_hour = HourPass::kInOrder},
                        .may_gain_columns = true});
   std::vector<std::string> rows;
   const auto drain = [&] {

@@ -515,14 +515,22 @@ TEST(RecordReader, InvalidRecordsAreKeptInTheirPlace) {
 
 TEST(RecordReader, ARecordIsLimitedInLength) {
   const auto line = [](size_t bytes) {
-    return R"({"meter_id":1,"note":")" + std::string(bytes - 24, 'x') + "\"}\n";
+    return R"({"meter_id":1,"note":")" + std::string(bytes, 'x') + "\"}\n";
   };
   EXPECT_THAT(read(Syntax::kNdjson, line(kRecordBytesMax)), testing::StartsWith("1:[1,"));
   EXPECT_EQ(read(Syntax::kNdjson, line(kRecordBytesMax + 1)), "line 1: the record is longer than 1 MiB");
   EXPECT_EQ(read(keeping(options_for(Syntax::kNdjson)), zstd(line(50 << 20) + "{\"meter_id\":2}\n")),
             R"(1!{"meter_id":1,"note":"xxxxxxxx 2:[2,null,null])");
-  EXPECT_THAT(read(Syntax::kCsv, "meter_id,note\n1,\"" + std::string(4 << 20, '\n')),
+  EXPECT_THAT(read(Syntax::kCsv, "meter_id,note\n1,\"" + std::string(2 * kRecordTextBytesMax, '\n')),
               HasSubstr("closing quote"));
+}
+
+TEST(RecordReader, OnlyTheValuesOfARecordCountTowardsItsSize) {
+  std::string escaped;
+  for (size_t bytes = 0; bytes < kRecordBytesMax; ++bytes) escaped += "\\u0001";
+  const auto line = [&](std::string_view more) { return fmt::format(R"({{"meter_id":1,"note":"{}{}"}})", escaped, more); };
+  EXPECT_THAT(read(Syntax::kNdjson, line("")), testing::StartsWith("1:[1,"));
+  EXPECT_EQ(read(Syntax::kNdjson, line("x")), "line 1: the record is longer than 1 MiB");
 }
 
 TEST(RecordReader, ARecordIsLimitedInDepth) {

@@ -43,7 +43,7 @@ TEST(Decode, ATimeThatLacksItsZoneIsNotSetAside) {
     EXPECT_THROW(decode(std::vector{message}, options), format::MissingZone);
 }
 
-TEST(Decode, TheRepeatedHourIsPlacedWithinAMessageButNotAcrossMessages) {
+TEST(Decode, TheRepeatedHourIsInvalidEvenWithBothPassesInOneMessage) {
   const format::ReadOptions options{.schema = {{"ts", {TypeId::kTimestamp}}},
                                     .key = {0},
                                     .event_time = 0,
@@ -51,7 +51,7 @@ TEST(Decode, TheRepeatedHourIsPlacedWithinAMessageButNotAcrossMessages) {
   std::vector<std::string> records;
   for (const char* time : {"01:30", "02:00", "02:30", "02:00", "02:30", "03:30"})
     records.push_back(fmt::format(R"({{"ts": "2025-10-26 {}"}})", time));
-  EXPECT_EQ(decode(std::vector{absl::StrJoin(records, "\n")}, options).records.rows, 6);
+  EXPECT_EQ(decode(std::vector{absl::StrJoin(records, "\n")}, options).records.rows, 2);
   const Decoded apart = decode(records, options);
   EXPECT_EQ(apart.records.rows, 2);
   EXPECT_EQ(apart.invalid.size(), 4);

@@ -1,5 +1,6 @@
 // COPY. The wire protocol parses and prints; this checks the options and moves the rows.
 #include "format/parse.h"
+#include "format/readers/conventions.h"
 #include "query/bind/level.h"
 #include "query/command/rowset.h"
 #include "query/command/writer.h"
@@ -40,6 +41,8 @@ CopyOptions copy_options(Nodes definitions) {
     } else if (option.name == "header") {
       refuse_if(option.value == "match", "HEADER MATCH");
       options.header = !option.value || format::parse_boolean(*option.value);
+    } else if (option.name == "repeated_hour") {
+      format::parse_hour_pass(options.repeated_hour.emplace(option.value.value_or("")));
     } else if (option.name == "delimiter") {
       options.delimiter = one_character(option);
     } else if (option.name == "null") {
@@ -139,6 +142,8 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
     if (const auto length = rule_of(target.rules(), listed[field]).length_max)
       options.rules[field].length_max = length;
   }
+  if (options.repeated_hour == "in_order" && !options.event_time)
+    throw Error(sqlstate::kInvalidParameter, "repeated_hour in_order needs the event time of a stream table");
   options.is_wide = target.stream && WideWrites::is_wide(*target.stream);
   if (session.settings.has_zone()) {
     options.zone = session.settings.show("TimeZone");
@@ -176,6 +181,7 @@ Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy) {
             [target, listed, defaults = target.defaults(binder.environment, listed),
              options](SessionState& session) { return copy_in(session, target, listed, defaults, options); }};
   }
+  if (options.repeated_hour) throw Error(sqlstate::kUnsupported, "COPY repeated_hour is only for COPY FROM");
   Query query = copy.query ? bind_query(binder, *copy.query) : whole_table(binder, *copy.relation, names);
   return {{},
           [query = std::move(query), traits = PlanTraits(binder), options](SessionState& session) mutable {

@@ -150,7 +150,7 @@ Task<std::string> alter_source(SessionState& session, Binder& binder,
             "ALTER SUBSCRIPTION, other than ENABLE, DISABLE, SET (...) and REFRESH PUBLICATION,");
   for (const auto& [name, value] : options_of(MILLRACE_LIST(alter, options))) {
     static constexpr std::array kAlterable = {"enabled", "format", "key_format", "transform",
-                                              "readers", "epoch",  "idle_after", "zone"};
+                                              "readers", "epoch",  "idle_after", "zone", "repeated_hour"};
     if (std::ranges::count(kAlterable, name) == 0) {
       throw Error(sqlstate::kInvalidParameter,
                   "ALTER SUBSCRIPTION can set only {}; for anything else, drop it and create it again",

@@ -1,6 +1,6 @@
 #include "query/command/record_sizes.h"
 
-#include "format/readers/record_reader.h"
+#include "format/record_size.h"
 
 namespace millrace::query {
 namespace {
@@ -13,16 +13,9 @@ size_t string_bytes(const Batch& records, size_t row) {
   return bytes;
 }
 
-// jsonb is stored with a space after each comma and colon, which a load's input need not have.
 size_t compact_bytes(const Batch& records, size_t row) {
-  size_t bytes = string_bytes(records, row);
-  for (const Column& column : records.columns) {
-    if (column.type.id != TypeId::kJsonb || column.is_null(row)) continue;
-    const std::string_view json = column.string(row);
-    for (size_t i = 1; i < json.size(); ++i) {
-      if (json[i] == ' ' && (json[i - 1] == ',' || json[i - 1] == ':')) --bytes;
-    }
-  }
+  size_t bytes = 0;
+  for (const Column& column : records.columns) bytes += format::value_bytes(column, row);
   return bytes;
 }
 

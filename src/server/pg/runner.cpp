@@ -107,6 +107,8 @@ Task<> Runner::receive_rows(Execution& copy) {
        .event_time = given.event_time,
        .values = query::format_options(given.zone.value_or("UTC"), session_.show("DateStyle")),
        .lacks_zone = !given.zone,
+       .conventions = {.repeated_hour = given.repeated_hour.transform(format::parse_hour_pass)
+                                            .value_or(format::HourPass::kUnstated)},
        .keep_invalid = session_.sets_invalid_aside(),
        .make_spool_file = spool_files_of(queries_)},
       [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); },

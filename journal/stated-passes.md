@@ -1,0 +1,36 @@
+# The pass of the repeated hour is stated, not inferred
+
+## The problem
+
+Until 0.5.1, every load inferred from the order of its rows which pass of the autumn hour a local time was in. Seven bugs were mended in that inference, and two stayed open.
+[A first pass that is sent twice](bugs/hours-5-first-pass-sent-twice.md) was stored as the second, and [one stray time](bugs/hours-8-stray-time-holds-up-a-replay.md) held up a Kafka partition. Even sound input cost a live feed two hours without finals, since its rows had to wait for later ones.
+
+The proof that hours-5 had no fix assumed that the manual's promise to infer the pass must be kept. Without that promise the system can refuse. The invariant is now that **a stored time follows from its own row and from stated options.**
+
+## Options
+
+| option | why not |
+|---|---|
+| A better inference | Two inputs that are the same byte for byte need different answers |
+| PostgreSQL's rule, which takes the second pass | The first pass's readings would all be an hour late, and the second's would be lost as duplicates or conflicts |
+| Only offsets | Many exports have none, and their owners cannot edit a year of files |
+| `in_order` as a simple rule: the first pass lasts until a meter's time steps back | It would have deleted about 450 more lines. But a file that begins in the second pass, or has a repeated line, would be stored wrongly, where the present checks refuse it. And files with both bounds of an interval could not be loaded |
+| Refuse other timestamp columns that have no zone at all | They stay UTC, as in PostgreSQL. They are no part of the usual key, so no reading is lost by it |
+| **Invalid by default, with `repeated_hour` as `first`, `second` or `in_order`** | Chosen |
+
+`in_order` keeps the old inference, within one file or request. So `repeated_hour`, `held_records` and `other_times` stay, though the plan was to delete most of them, and now run only under that option.
+A live pipe refuses it, which ends the wait for finals and deletes the rule for strays that went by the clock. `kafka/run.*` (174 lines) and the readers' holding back of offsets are gone.
+
+03:00 is not in the repeated hour, since no clock shows it twice. Refusing it would have set aside a sound reading of every meter. A file with the ends of intervals does have it twice, but its 02:00 is then refused first, with the remedies.
+
+## Reading such messages again
+
+A Kafka message that was set aside must be recoverable by a transform and `REFRESH PUBLICATION`. Two cases needed more than [the passes](kafka-rules.md) gave.
+
+- A message with a day's readings is only partly invalid, so it stayed with its old rule for ever. Making it invalid as a whole would have set aside 92 good readings for 8. Now a later rule takes it over if that gives the saved records the same keys.
+- A message that 0.5.1 had placed by inference is now refused by its own rule, and would have gone on to a later rule with another zone. Marking the old passes would not do, since the pass that is open at the upgrade may stay open for years.
+  So such a time goes on only while the subscription can state a pass. One case is left: a subscription that inferred an hour under 0.5.1, later got a transform that makes other keys, and then reads that night again.
+
+## Cost
+
+By default a row in a zone now costs one comparison with the nearest change of the clocks, in place of the bookkeeping for each series. That was not timed.
