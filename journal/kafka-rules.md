@@ -14,7 +14,7 @@ After a change of zone beside a live topic, 12,940 messages made 13,562 records.
 | Keep the ranges of invalid offsets in the catalog, or in a commit's metadata | Scattered ones need a write each, or more than the metadata's 4 KiB. A restore has a new group, and so no metadata |
 | **Keep each rule with the offsets that it has read, as a pass, and use it for them again** | Chosen |
 
-## Where a pass ends
+## Where a pass ended in 0.5.1
 
 The first version ended it at the group's offset, and was patched twice. That offset says what is surely saved, but a pass must have all that may be. A lost commit and a replay each put it too low.
 
@@ -26,7 +26,7 @@ The invariant is now that the catalog has an offset in a pass before any record 
 | Give each reader that starts a pass of its own | Exact after every move, but a failover would need the catalog |
 | Always end it at the log's end | What was produced while the subscription was disabled would go by the rule that was just corrected |
 | Look in the table for the old rule's keys | With regular readings, another message has the same key under a zone an hour away |
-| **The reader closes it where it stopped. If that reader is gone, or took over from another, the log's end bounds what is unknown** | Chosen |
+| **The reader closes it where it stopped. If that reader is gone, or took over from another, the log's end bounds what is unknown** | Chosen then |
 
 The log's end is a bound only if no deposed reader writes what it fetched later. So a reader confirms with a majority that it still leads, between fetching a load and writing it.
 
@@ -35,7 +35,34 @@ A pass is opened only before its rule makes a record, so a first attempt that se
 
 Finalizing an upgrade from 0.5.0 gives each partition a pass from offset 0, as does restoring that release's backup. Until then a change of rule is refused. That pass [ends as any other](bugs/passes-2-disabled-for-the-upgrade.md) whose reader is gone.
 
+## A rule changes only between passes
+
+The log's end was asked for whenever a reader next reached Kafka, which could be long after the statement. So [unread messages got the old zone](bugs/passes-3-open-pass-takes-a-backlog.md). And since a pass had to be stored before its first record, [readers waited for the catalog](bugs/passes-1-reader-stops-without-the-catalog.md).
+
+The invariant is now that **a rule changes only while its subscription is disabled and every pass is closed, at an offset up to which all is saved.** Once the state is `disabled`, whatever the table lacks goes by the new rule.
+The statement that enables it begins a reading, which stands for an open pass in every partition, known or not.
+
+That leaves one question. A reader that finds no stored pass can no longer conclude that nobody has written, so must it read to the log's end before it may stop?
+
+| option | why not |
+|---|---|
+| Always | Disabling a new subscription with the wrong zone would first read its whole topic in that zone |
+| A reader claims its share in the catalog before it writes | Simple, but it is the wait for the catalog again, in a smaller window |
+| A claim in the group's offsets | Kafka loses offsets with a topic, and an empty partition has none |
+| A node knows that it led before it saw the statement | Its catalog may have been stale, and proving otherwise needs a poll on idle clusters |
+| Take the log's end when it is disabled, not when it takes over | Leaders move often, so a subscription that lags could never be stopped quickly |
+| **The statement asks for the terms of the readers' groups, and stores them** | Chosen. No leader of an earlier term can write after that, so the reader of that term is the first |
+
+Letting `ALTER` pause and resume the subscription by itself was weighed too. It would take three changes of the catalog, and a crash between them would leave ingest stopped. Instead `DISABLE` and `DROP` wait up to five seconds for the readers, so a script can go straight on.
+
+Readers still store their passes when they can. 0.5.1's nodes need them during an upgrade, and they carry the witness. Finalizing begins a reading for each enabled subscription, without terms.
+
+The plan was to delete all closing at the log's end. It stays for an open pass of another rule than the subscription's, which arises in two ways. 0.5.1 may have changed the rule. Or a first zone was given, which needs no pause since the reader waits for it.
+In that case a message that came just after the statement may have its other timestamp columns read as UTC, if a failover fell between.
+
+The passes of a subscription that has been disabled since 0.5.0 are not finished by themselves, since that would read its backlog unasked. A change is refused, also through `DROP` and `CREATE`, and the error names both ways on.
+
 ## Cost
 
-A round trip for each load, and two changes of the catalog for each reader and each change of a subscription. Messages of an earlier rule are decoded twice when they are read again.
-After a failover, the backlog of that moment goes by the rule of that moment, unless that refuses it. Rules that were changed under 0.5.0 are not known.
+A round trip for each load, two changes of the catalog for each reader and each change of a subscription, and one call to the readers' nodes when it is enabled. Messages of an earlier rule are decoded twice when they are read again.
+A change takes three statements. A reader that cannot reach its topic after a failover keeps the rule from changing, until it can or the subscription gets another group. Rules that were changed under 0.5.0 are not known.

@@ -386,9 +386,23 @@ std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches, Durat
   std::map<TopicPartition, Digest> found;
   const auto patiently = [&] { return Clock::now() + patience; };
   std::set<TopicPartition> cut_short;
+  Offsets reached = starts;
+  const auto has_skipped_messages = [&] {
+    Offsets fetching = handle_->fetch_offsets();
+    bool has_moved = false;
+    for (const TopicPartition& partition : std::views::keys(stretches)) {
+      has_moved |= fetching[partition] > reached[partition];
+      reached[partition] = std::max(reached[partition], fetching[partition]);
+    }
+    return has_moved;
+  };
   for (Clock::time_point deadline = patiently(); !stretches.empty();) {
     const Received message = receive(deadline);
-    if (!message) break;
+    if (!message) {
+      if (!has_skipped_messages()) break;
+      deadline = patiently();
+      continue;
+    }
     const bool present = message->err == RD_KAFKA_RESP_ERR_NO_ERROR;
     if (!present && message->err != RD_KAFKA_RESP_ERR__PARTITION_EOF &&
         message->err != RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET)
@@ -401,6 +415,7 @@ std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches, Durat
         (message->offset < stretch.first || message->offset > stretch.last))
       continue;
     Digest& digest = found[partition];
+    reached[partition] = message->offset + 1;
     // A new leader's high watermark may lag for a moment, so the rest is awaited.
     if (message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF && message->offset <= stretch.last) {
       cut_short.insert(partition);

@@ -56,6 +56,8 @@ class Consumer {
               const Landmarks& beacons = {});
   // Waits a moment for a first message, and then briefly for more, until it reaches a limit.
   Polled poll(PollLimits limits);
+  // As Handle::fetch_offsets().
+  int64_t fetch_offset(const TopicPartition& partition) const { return handle_->fetch_offsets()[partition]; }
   // Whether the last poll took all that there was.
   bool is_drained() const { return is_drained_; }
   // No other offsets are ever committed. The first only starts to, and a failure is a complaint.
@@ -65,7 +67,7 @@ class Consumer {
   Offsets take_committed();
 
   // Waits. For each partition that answers, what it has of the stretch; nothing, unless it has its start.
-  // It ends when no message has come for `patience`.
+  // It ends when no partition has got further for `patience`.
   std::map<TopicPartition, Digest> read_again(Stretches stretches, Duration patience);
 
   // Waits. As publication::TopicReader::read(). It reads no other partition from then on.

@@ -1,6 +1,7 @@
 #include "kafka/handle.h"
 
 #include <librdkafka/rdkafka.h>
+#include <simdjson.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <syslog.h>
@@ -44,6 +45,17 @@ std::unique_ptr<Descriptor> move_certificates_to_file(Properties& properties) {
   return file;
 }
 
+// Before 2.6.1, librdkafka ends a SCRAM login with its nonce written twice, which Kafka 4 refuses.
+bool has_flawed_scram(const Properties& properties) {
+  constexpr int kMendedIn = 0x02060100;
+  return rd_kafka_version() < kMendedIn && std::ranges::any_of(
+                                               properties,
+                                               [](const auto& property) {
+                                                 return property.first.starts_with("sasl.mechanism") &&
+                                                        property.second.starts_with("SCRAM");
+                                               });
+}
+
 Properties tuned(Properties properties, const Tuning& tuning) {
   properties.insert(
       {{"client.id", "millrace"}, {"reconnect.backoff.max.ms", "2000"}, {"socket.keepalive.enable", "true"}});
@@ -67,6 +79,7 @@ Properties tuned(Properties properties, const Tuning& tuning) {
   // Whatever the subscription says, this is asked only when an offset is out of range, which must be told.
   properties[catalog::SourceDef::kOffsetReset] = "error";
   if (tuning.purpose != Purpose::kReading) properties.erase(catalog::SourceDef::kGroup);
+  if (tuning.tells_fetch_offsets) properties["statistics.interval.ms"] = "1000";
   if (tuning.purpose == Purpose::kLooking) properties["max.partition.fetch.bytes"] = "262144";
   if (tuning.purpose == Purpose::kGauging) {
     properties["isolation.level"] = "read_uncommitted";
@@ -81,7 +94,7 @@ Properties tuned(Properties properties, const Tuning& tuning) {
 
 void Handle::check(const Properties& properties) { set(Config(rd_kafka_conf_new()), properties); }
 
-Handle::Handle(Properties properties) {
+Handle::Handle(Properties properties) : has_flawed_scram_(has_flawed_scram(properties)) {
   const std::unique_ptr<Descriptor> certificates = move_certificates_to_file(properties);
   Config config(rd_kafka_conf_new());
   set(config, properties);
@@ -103,6 +116,11 @@ Handle::Handle(Properties properties) {
           static_cast<Handle*>(self)->write_error_.compare_exchange_strong(none, message->err);
         });
   }
+  rd_kafka_conf_set_stats_cb(config.get(), [](rd_kafka_t* /*client*/, char* json, size_t size, void* self) {
+    const std::scoped_lock lock(static_cast<Handle*>(self)->mutex_);
+    static_cast<Handle*>(self)->statistics_.assign(json, size);
+    return 0;
+  });
 
   ErrorText error{};
   client_ = rd_kafka_new(properties.contains(kTransactionalId) ? RD_KAFKA_PRODUCER : RD_KAFKA_CONSUMER,
@@ -128,10 +146,33 @@ void Handle::release(const TopicPartition& partition) {
   released_.notify_all();
 }
 
+Offsets Handle::fetch_offsets() {
+  rd_kafka_poll(client_, 0);
+  const std::scoped_lock lock(mutex_);
+  Offsets offsets;
+  simdjson::dom::parser parser;
+  simdjson::dom::object topics;
+  if (parser.parse(statistics_)["topics"].get(topics) != simdjson::SUCCESS) return offsets;
+  for (const auto [topic, of_topic] : topics) {
+    for (const auto [name, partition] : of_topic["partitions"].get_object().value()) {
+      offsets[{std::string(topic), static_cast<int32_t>(partition["partition"].get_int64().value())}] =
+          partition["next_offset"].get_int64().value();
+    }
+  }
+  return offsets;
+}
+
 void Handle::complain(std::string_view complaint) {
   spdlog::debug("librdkafka: {}", complaint);
   const std::scoped_lock lock(mutex_);
   complaint_ = complaint;
+  if (has_flawed_scram_ && complaint.contains("SASL authentication error")) {
+    complaint_ += fmt::format(
+        "; if the password is right, the cause is librdkafka {}, since SCRAM with Kafka 4 needs 2.6.1 or "
+        "later: "
+        "use PLAIN over TLS, or a client certificate",
+        rd_kafka_version_str());
+  }
   ++complaints_;
 }
 

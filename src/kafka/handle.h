@@ -29,8 +29,9 @@ enum class Purpose : uint8_t {
 
 struct Tuning {
   Purpose purpose;
-  size_t queue_bytes;   // For what is fetched ahead.
-  Duration fetch_wait;  // Unless the connection has its own.
+  size_t queue_bytes;                // For what is fetched ahead.
+  Duration fetch_wait;               // Unless the connection has its own.
+  bool tells_fetch_offsets = false;  // Its user must then ask for complaints regularly, or reports pile up.
 
   // librdkafka stops fetching into a queue that has either this much.
   size_t queued_value_bytes() const { return queue_bytes; }
@@ -57,6 +58,10 @@ class Handle {
 
   // librdkafka's code for why the first of a producer's messages has failed, or zero.
   int write_error() const { return write_error_; }
+  // Where it would fetch next in each partition, as of the last second. This alone shows that it gets on
+  // through aborted messages. It needs Tuning::tells_fetch_offsets. A partition that is not fetched keeps its
+  // last.
+  Offsets fetch_offsets();
 
   void complain(std::string_view complaint);
   // The last thing that librdkafka complained of, if there have been more than `heard`, which is updated.
@@ -66,6 +71,8 @@ class Handle {
   std::mutex mutex_;
   std::condition_variable released_;
   std::set<TopicPartition> claimed_;
+  std::string statistics_;  // librdkafka's latest, as JSON.
+  const bool has_flawed_scram_;
   std::string complaint_;
   uint64_t complaints_ = 0;
   std::atomic<int> write_error_ = 0;

@@ -41,7 +41,7 @@ Task<> both(Runtime& runtime, Task<> first, Task<> second) {
 }  // namespace
 
 Reader::Reader(const Surroundings& surroundings, const catalog::SourceDef& source, Settings settings,
-               Rule rule, std::function<Properties()> connection, uint32_t number,
+               Rule rule, std::function<Properties()> connection, uint32_t number, bool is_first,
                std::function<Task<Result<>>()> confirm_place)
     : catalog_(surroundings.catalog),
       feeds_(surroundings.feeds),
@@ -57,11 +57,14 @@ Reader::Reader(const Surroundings& surroundings, const catalog::SourceDef& sourc
       connection_(std::move(connection)),
       number_(number),
       confirm_place_(std::move(confirm_place)),
+      reading_(source.reading.number),
+      is_first_(is_first),
       queue_bytes_allowed_(surroundings.queue_bytes) {
   if (settings_.is_enabled) {
     ++runtime_.metrics()["kafka_readers_started_total"];
   } else {
     status_.state = "stopping";
+    tasks_.spawn(finish_when_saved());
   }
   tasks_.spawn(run());
   tasks_.spawn(keep_trying_catalog());
@@ -86,6 +89,7 @@ Task<> Reader::run() {
 }
 
 void Reader::finish() {
+  if (gives_up_at_) return;
   gives_up_at_ = runtime_.now() + kFinishingMax;
   finishing_.spawn(commit_and_stop());
 }
@@ -95,7 +99,7 @@ Task<> Reader::commit_and_stop() {
     co_await sleep(runtime_, 5ms);
   } while (is_delivering_);
   tasks_.cancel();
-  while (co_await server::failure_of(close_own_passes())) co_await catalog_.changes().wait_for(kRetryDelay);
+  while (co_await server::failure_of(close_passes())) co_await catalog_.changes().wait_for(kRetryDelay);
   if (consumer_) note_commits();
   const auto commit = [this]() -> Task<> {
     co_await blocking(runtime_, [consumer = consumer_, bookmarks = uncommitted_] {
@@ -121,14 +125,14 @@ Task<> Reader::connect_and_read() {
   queue_bytes_ = queue_bytes_allowed_;
   registry_ = std::make_shared<Registry>(take_registry_access(properties_));
   gauge_ = co_await open_consumer(Purpose::kGauging);
-  if (!settings_.is_enabled) co_return co_await close_passes_left_open();
   co_await both(runtime_, both(runtime_, keep_watching(), note_bookmarks()), keep_reading());
 }
 
 Task<std::shared_ptr<Consumer>> Reader::open_consumer(Purpose purpose) {
-  const Tuning tuning = purpose == Purpose::kLooking
-                            ? Tuning{purpose, queue_bytes_ / 4, scout_waits_long_ ? 1000ms : 10ms}
-                            : Tuning{purpose, queue_bytes_, stalled_at_ ? 1000ms : 100ms};
+  Tuning tuning = purpose == Purpose::kLooking
+                      ? Tuning{purpose, queue_bytes_ / 4, scout_waits_long_ ? 1000ms : 10ms}
+                      : Tuning{purpose, queue_bytes_, stalled_at_ ? 1000ms : 100ms};
+  tuning.tells_fetch_offsets = purpose != Purpose::kGauging;
   return blocking(runtime_, [handles = handles_, properties = properties_, tuning] {
     return closing_aside<Consumer>(handles, properties, tuning);
   });
@@ -156,14 +160,19 @@ Task<> Reader::discover() {
   Bookmarks starts =
       co_await blocking(runtime_, [consumer = consumer_, found] { return consumer->committed(found); });
   // Kafka deletes a topic's offsets with it. A feed is closed if an earlier subscription has read it.
-  const auto forgotten = std::ranges::find_if(found, [&](const TopicPartition& partition) {
+  std::vector<TopicPartition> forgotten;
+  std::ranges::copy_if(found, std::back_inserter(forgotten), [&](const TopicPartition& partition) {
     return !starts.contains(partition) && !replaced_.contains(partition) &&
            (states[feed_of(partition)] == "closed" || (is_mine(partition) && known.contains(partition)));
   });
-  if (forgotten != found.end()) {
+  if (!forgotten.empty()) {
     co_await note_loss(
         fmt::format("{} has lost its offset, as when a topic is made anew, and is read from its beginning",
-                    feed_of(*forgotten)));
+                    feed_of(forgotten.front())));
+  }
+  for (const TopicPartition& partition : forgotten) {
+    unnamed_losses_.insert(partition);
+    if (is_mine(partition)) forget_reach(partition);
   }
   co_await note_gaps_of_added(found, states, starts);
   for (const TopicPartition& partition : replaced_) starts.erase(partition);
@@ -171,6 +180,7 @@ Task<> Reader::discover() {
   co_await rewind(found, starts);
   Offsets ends = co_await readable_ends(found);
   co_await open_feeds(found, states, starts, ends);
+  co_await name_losses();
   co_await hold_watermark(found);
   co_await close_lost_feeds(found, std::move(states));
 
@@ -303,9 +313,9 @@ Task<> Reader::note_gaps_of_added(std::vector<TopicPartition> found, FeedStates 
   if (found.empty()) co_return;
   for (const auto& [partition, first] :
        co_await blocking(runtime_, [gauge = gauge_, found] { return gauge->first_offsets(found); })) {
-    if (first > 0)
-      co_await note_loss(
-          fmt::format("{} was added, and begins only at offset {}", feed_of(partition), first));
+    if (first == 0) continue;
+    co_await note_loss(fmt::format("{} was added, and begins only at offset {}", feed_of(partition), first));
+    unnamed_losses_.insert(partition);
   }
 }
 
@@ -387,6 +397,7 @@ Task<> Reader::fetch(Load& load) {
     if (!polled->empty()) co_await decode_into(load, polled);
     awaited_.clear();
   } catch (const format::MissingZone& refusal) {
+    lacks_zone_ = true;
     awaited_ = fmt::format("waiting for a zone: {}", refusal.message());
     note_health(awaited_);
   }
@@ -458,12 +469,7 @@ Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
       co_await is_in_range(partition, position.trail.next_offset())) {
     position.resumes_at = runtime_.now() + kRetryDelay;
   } else if (messages.stop->is(kOutOfRange)) {
-    co_await note_loss(fmt::format("the offset of {} is out of range, and it is read from its beginning",
-                                   feed_of(partition)));
-    position.trail = Trail(std::nullopt);
-    position.passes.reset();
-    position.is_known_log = position.is_end_fresh = false;
-    position.resumes_at = runtime_.now();
+    co_await note_out_of_range(partition);
   } else {
     position.trouble = fmt::format("{}: {}", feed_of(partition), messages.stop->message());
     position.resumes_at = runtime_.now() + kRetryDelay;
@@ -487,11 +493,14 @@ Task<> Reader::deliver(Load load) {
 }
 
 Task<> Reader::deliver(const Load& load, Parcel parcel) {
+  if (parcel.follows_gap) co_await name_gap(load, parcel);
   for (Decoded& decoded : parcel.decoded) {
     if (decoded.has_records() || !decoded.invalid.empty())
       co_await write(load, parcel.partition, std::move(decoded));
   }
   positions_.at(parcel.partition).acknowledged = parcel.next_offset;
+  if (const auto reach = reaches_.find(parcel.partition); reach != reaches_.end())
+    reach->second.saved_end = std::max(reach->second.saved_end, parcel.next_offset);
 }
 
 // A partition whose rows give no progress must pass for silent, or it would hold the watermark for ever. Only
@@ -641,16 +650,8 @@ void Reader::note_health(std::string error) {
     ++runtime_.metrics()["kafka_errors_total"];
     if (status_.error.empty()) spdlog::warn("subscription {}: {}", subscription_, error);
   }
-  status_.state = error.empty() ? "running" : "failing";
+  status_.state = !error.empty() ? "failing" : settings_.is_enabled ? "running" : "stopping";
   status_.error = std::move(error);
-}
-
-// Returns once it is stored, so that no offset passes a loss that could be forgotten.
-Task<> Reader::note_loss(std::string loss) {
-  spdlog::error("subscription {}: Kafka may have deleted messages before they were read: {}", subscription_,
-                loss);
-  or_throw(co_await catalog_.change(catalog::NoteReading{.source = source_, .losses = {{number_, loss}}}));
-  ++runtime_.metrics()["kafka_losses_total"];
 }
 
 // Stores which partitions have offsets, so that any later reader can tell when one has gone.
@@ -692,8 +693,7 @@ std::set<TopicPartition> Reader::with_offsets(const std::vector<TopicPartition>&
 }
 
 bool Reader::is_mine(const TopicPartition& partition) const {
-  const size_t topic = std::ranges::find(settings_.topics, partition.topic) - settings_.topics.begin();
-  return (topic + partition.number) % settings_.readers == number_;
+  return reader_of(partition, settings_) == number_;
 }
 
 std::string Reader::feed_of(const TopicPartition& partition) const {

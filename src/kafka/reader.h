@@ -26,16 +26,20 @@ struct Surroundings {
 class Reader {
  public:
   // `connection` is called for each try, and its Error is reported as any other.
+  // `is_first` says that no earlier reader has written records which no pass has.
   // `confirm_place` fails if a reader of this number may have started elsewhere before the call.
   Reader(const Surroundings& surroundings, const catalog::SourceDef& source, Settings settings, Rule rule,
-         std::function<Properties()> connection, uint32_t number,
+         std::function<Properties()> connection, uint32_t number, bool is_first,
          std::function<Task<Result<>>()> confirm_place);
 
   const ReaderStatus& status() const { return status_; }
 
-  // It saves nothing more than it has begun to, closes its passes there, and commits.
+  // It saves nothing more than it has begun to, closes the passes that are saved whole, and commits. The
+  // reader of a disabled subscription does that by itself, as soon as all are.
   void finish();
-  bool has_finished() const { return finishing_.size() == 0 || runtime_.now() >= gives_up_at_; }
+  bool has_finished() const {
+    return gives_up_at_ && (finishing_.size() == 0 || runtime_.now() >= gives_up_at_);
+  }
 
  private:
   static constexpr Duration kWatchPeriod = 1s;
@@ -67,12 +71,19 @@ class Reader {
     bool is_known_log = false;             // Whether reading goes on from a committed landmark.
     std::optional<Goal> goal;              // Kept until it has been reached.
     std::optional<int64_t> lost_landmark;  // The offset of one that Kafka is known to have deleted.
+    bool has_gap = false;      // Kafka has deleted unread messages just before those that come next.
+    int64_t fetch_offset = 0;  // librdkafka's, when it last seemed to have stalled.
   };
 
-  // The last offsets of which records may have been written in a partition's open pass.
+  // How far the present rule has come in a partition. Each end is the offset after the last message.
   struct Reach {
-    int64_t own = -1;
-    int64_t of_others = -1;
+    int64_t first = INT64_MAX;  // Of the messages of which this reader has made records.
+    int64_t own_end = 0;        // Likewise.
+    int64_t others_end = 0;     // Of those of which earlier readers may have.
+    int64_t saved_end = 0;      // Of those that are known to have their outcomes.
+    std::optional<Landmark> witness;
+
+    int64_t end() const { return std::max(own_end, others_end); }
   };
 
   // The first so many of the table's.
@@ -86,9 +97,10 @@ class Reader {
   struct Parcel {
     TopicPartition partition;
     std::vector<Decoded> decoded;  // By each rule, of which the last is the present one.
-    std::optional<Stretch> own;  // Has the messages of which that rule has made records.
+    std::optional<Stretch> own;    // Has the messages of which that rule has made records.
     std::optional<Landmark> first_message;
     int64_t next_offset;
+    bool follows_gap = false;
   };
 
   struct Load {
@@ -123,6 +135,7 @@ class Reader {
   Task<> start_fetching();
   Task<bool> is_in_range(TopicPartition partition, int64_t offset);
   Task<> note_polled(TopicPartition partition, const Messages& messages);
+  Task<> note_out_of_range(TopicPartition partition);
   Task<> deliver(Load load);
   Task<> deliver(const Load& load, Parcel parcel);
   Task<> write(const Load& load, TopicPartition partition, Decoded decoded);
@@ -137,25 +150,29 @@ class Reader {
 
   // These are in reader_passes.cpp.
   Passes passes_of(const TopicPartition& partition) const;
-  bool may_continue(const Pass& pass) const;
   void replace_passes(const TopicPartition& partition, Passes before, Passes after,
                       catalog::NoteReading& note) const;
   Task<> store(catalog::NoteReading note);
   Task<> heed_offsets(Bookmarks starts);
   Task<> take_over();
   Task<> drop_passes_of_other_logs(Offsets ends);
-  Task<std::vector<TopicPartition>> close_abandoned_passes(Offsets ends);
-  Task<> close_passes_left_open();
+  Task<> settle_passes(Offsets ends);
+  void forget_reach(const TopicPartition& partition);
+  void open_last(Passes& passes, Reach& reach) const;
   Passes passes_with(const TopicPartition& partition, const std::optional<Stretch>& own);
   bool add_to_note(const Parcel& parcel, catalog::NoteReading& note);
   Task<> note_reading(const Load& load);
   void adopt_passes(const catalog::NoteReading& stored);
   Task<> keep_trying_catalog();
-  Task<> close_own_passes();
+  bool may_close(const Reach& reach) const;
+  bool may_close_all(const catalog::SourceDef& source) const;
+  Task<> finish_when_saved();
+  Task<> close_passes();
 
   // These are in reader_checks.cpp.
   Task<std::map<TopicPartition, Digest>> read_again(Stretches stretches, Duration patience);
   Task<> find_landmarks();
+  Task<Landmarks> find_last_messages(Offsets ends);
   Task<Landmarks> place_beacons(std::vector<TopicPartition> partitions, int64_t backlog_min);
   Task<std::set<TopicPartition>> beacons_seen(std::vector<TopicPartition> partitions, Duration patience);
   Task<Bookmarks> check_trails();
@@ -171,6 +188,9 @@ class Reader {
   Task<> report(TopicPartition partition, feed::Progress progress);
   void note_health(std::string error);
   Task<> note_loss(std::string loss);
+  Task<> name_losses();
+  Task<> name_gap(const Load& load, const Parcel& parcel);
+  Task<> name_as_missing(TopicPartition partition, Timestamp through);
   Task<> note_bookmarks();
 
   std::shared_ptr<const catalog::SourceDef> source() const;
@@ -193,7 +213,8 @@ class Reader {
   std::function<Properties()> connection_;
   uint32_t number_;
   std::function<Task<Result<>>()> confirm_place_;
-  Instant started_at_ = runtime_.now();
+  uint64_t reading_;  // Its number.
+  bool is_first_;
   const size_t& queue_bytes_allowed_;
   size_t queue_bytes_ = 0;  // What that was when it connected.
   MemoryCharge charge_{runtime_.memory()};
@@ -222,13 +243,16 @@ class Reader {
   std::string missing_topic_;
   std::string awaited_;  // Why what has been fetched cannot be read yet.
   std::map<TopicPartition, Position> positions_;
-  std::map<TopicPartition, Reach> reaches_;    // They outlast a new start.
+  std::map<TopicPartition, Reach> reaches_;  // They outlast a new start.
+  bool knows_all_reaches_ = false;           // It has had one for every partition of its share.
+  bool lacks_zone_ = false;
+  std::set<TopicPartition> unnamed_losses_;    // Their feeds have yet to be named as missing.
   bool lacks_catalog_ = false;                 // From a change that failed, until the catalog answers.
   std::set<TopicPartition> awaiting_catalog_;  // They are not fetched meanwhile.
   ReaderStatus status_;
   Bookmarks uncommitted_;  // Of what is saved, until Kafka has confirmed them.
   bool is_delivering_ = false;
-  Instant gives_up_at_;  // On finishing.
+  std::optional<Instant> gives_up_at_;  // On finishing.
   TaskScope tasks_;
   TaskScope finishing_;
 };

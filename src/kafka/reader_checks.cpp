@@ -37,32 +37,53 @@ Task<> Reader::find_landmarks() {
     positions_.at(partition).trail = Trail(Bookmark{before.at(partition).last + 1, digest.last});
 }
 
+// For each log, a committed message shortly before its end in `ends`. Logs may end in aborted messages, so
+// the search reaches further back each time, but leaves most of the backlog alone.
+Task<Landmarks> Reader::find_last_messages(Offsets ends) {
+  Landmarks found;
+  for (int64_t span = 2; !ends.empty(); span *= 16) {
+    Stretches stretches;
+    for (const auto& [partition, end] : std::exchange(ends, {})) {
+      if (2 * span <= end - positions_.at(partition).trail.next_offset())
+        stretches[partition] = {end - span, end - 1};
+    }
+    for (const auto& [partition, digest] : co_await read_again(stretches, kPatienceMin)) {
+      if (digest.last) {
+        found[partition] = *digest.last;
+      } else {
+        ends[partition] = stretches.at(partition).last + 1;
+      }
+    }
+  }
+  co_return found;
+}
+
 // For those that are so far behind. The ones that get one must then be fetched afresh.
 Task<Landmarks> Reader::place_beacons(std::vector<TopicPartition> partitions, int64_t backlog_min) {
-  Stretches ends;
+  std::erase_if(partitions, [&](const TopicPartition& partition) {
+    const Position& position = positions_.at(partition);
+    return position.trail.beacon() || position.trail.has_moved() ||
+           runtime_.now() < position.next_beacon_at ||
+           position.end - position.trail.next_offset() < backlog_min;
+  });
+  const Instant began = runtime_.now();
+  // A look behind an open transaction would get no answer until that has ended.
+  Offsets ends = co_await readable_ends(partitions);
+  std::erase_if(ends, [&](const auto& entry) {
+    return entry.second - positions_.at(entry.first).trail.next_offset() < backlog_min;
+  });
+  Landmarks beacons = co_await find_last_messages(std::move(ends));
+  Stretches landmarks;
   for (const TopicPartition& partition : partitions) {
     Position& position = positions_.at(partition);
-    if (position.trail.beacon() || position.trail.has_moved() || runtime_.now() < position.next_beacon_at ||
-        position.end - position.trail.next_offset() < backlog_min)
-      continue;
-    position.next_beacon_at = runtime_.now() + kWatchPeriod;
-    ends[partition] = just_before(position.end);
-  }
-  Landmarks beacons;
-  Stretches landmarks;
-  auto found = co_await read_again(ends, kPatienceMin);
-  for (const TopicPartition& partition : std::views::keys(ends)) {
-    Position& position = positions_.at(partition);
-    if (!found[partition].last) {
-      position.end = 0;  // Its broker must answer before it is tried again.
-      continue;
-    }
-    beacons[partition] = *found[partition].last;
-    if (const Digest& read = position.trail.unchecked(); read.last)
+    // The reader stands still while it searches, so searches that find nothing get a tenth of its time.
+    const Duration wasted = beacons.contains(partition) ? 0s : runtime_.now() - began;
+    position.next_beacon_at = runtime_.now() + std::max(kWatchPeriod, 10 * wasted);
+    if (const Digest& read = position.trail.unchecked(); read.last && beacons.contains(partition))
       landmarks[partition] = {read.first, read.last->offset};
   }
   // Only now does a landmark show that the beacon is in the same log.
-  found = co_await read_again(landmarks, kPatienceMin);
+  auto found = co_await read_again(landmarks, kPatienceMin);
   std::erase_if(beacons, [&](const auto& entry) {
     return found[entry.first] != positions_.at(entry.first).trail.unchecked();
   });
@@ -135,11 +156,15 @@ Task<Bookmarks> Reader::check_trails() {
                     feed_of(partition), stretches.at(partition).first);
       co_await note_loss(doubt->message());
       replaced_.insert(partition);
+      unnamed_losses_.insert(partition);
+      forget_reach(partition);
+      co_await name_losses();
     } else if (unproven.contains(partition)) {
       doubt = Error(kNoSuchPartition,
                     "{} may no longer be the log that was read, and is read again from its beginning",
                     feed_of(partition));
       replaced_.insert(partition);
+      forget_reach(partition);
     } else if (const std::optional<Bookmark> bookmark = trail.confirm()) {
       confirmed[partition] = *bookmark;
     }
@@ -181,6 +206,8 @@ Task<> Reader::note_lost_landmarks(Offsets expired) {
         "{} has deleted offset {}, the last that was read, and has grown; if the topic was made anew, "
         "its messages up to there are missing",
         feed_of(partition), *position.lost_landmark));
+    unnamed_losses_.insert(partition);
+    co_await name_losses();
   }
 }
 
@@ -215,7 +242,10 @@ Task<> Reader::check_for_stalls() {
         runtime_.now() - *position.wanting_since < kStall)
       continue;
     position.wanting_since.reset();
-    starved.push_back(partition);
+    // librdkafka gives nothing while it skips aborted messages.
+    const int64_t offset = consumer_->fetch_offset(partition);
+    if (offset <= std::max(std::exchange(position.fetch_offset, offset), position.trail.next_offset()))
+      starved.push_back(partition);
   }
   // These ends leave out what is behind an open transaction.
   for (const auto& [partition, end] : co_await readable_ends(starved)) {

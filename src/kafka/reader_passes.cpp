@@ -1,9 +1,10 @@
-// The catalog has an offset in a pass before any record of it is written, and no pass ends before the last
-// offset that any reader may have written in it. So whatever Kafka's offsets say, a message that is read
-// again meets the rule that first made records of it.
+// A pass is the offsets of a partition that one rule has read, so that a message which is read again meets
+// the rule that first made records of it, whatever Kafka's offsets say.
 //
-// An open pass has no end, so that reading and failovers need no catalog. Its reader closes it when the
-// subscription changes. If that reader is gone, a successor closes it where the log ends.
+// The statement that enables a subscription opens the next pass of every partition at once, by beginning a
+// reading. So readers need no catalog to write, and store a partition's own pass when they can. A pass is
+// closed only at an offset up to which every message has its outcome, and beyond which nobody has written. A
+// reader with a predecessor knows only that this has not passed the log's end, so it first reads up to there.
 #include <algorithm>
 
 #include "kafka/blocking.h"
@@ -13,11 +14,14 @@
 namespace millrace::kafka {
 namespace {
 
-// For a reader of another number to close its pass. It has stopped fetching long before.
-constexpr Duration kHandOver = 5s;
 constexpr size_t kPassesMax = 100;  // Of a partition.
 
-bool is_open(const Passes& passes) { return !passes.empty() && !passes.back().last; }
+// Where a reading begins.
+int64_t end_of_closed(const Passes& passes) {
+  int64_t end = 0;
+  for (const Pass& pass : passes) end = std::max(end, pass.last.value_or(-1) + 1);
+  return end;
+}
 
 Passes passes_in(const catalog::SourceDef& source, const std::string& feed) {
   return source.passes.contains(feed) ? source.passes.at(feed) : Passes();
@@ -43,10 +47,6 @@ Passes Reader::passes_of(const TopicPartition& partition) const {
   return passes_in(*source(), feed_of(partition));
 }
 
-bool Reader::may_continue(const Pass& pass) const {
-  return pass.rule == rule_number_ && pass.reader.value_or(number_) == number_;
-}
-
 void Reader::replace_passes(const TopicPartition& partition, Passes before, Passes after,
                             catalog::NoteReading& note) const {
   if (before == after) return;
@@ -55,7 +55,7 @@ void Reader::replace_passes(const TopicPartition& partition, Passes before, Pass
 }
 
 Task<> Reader::store(catalog::NoteReading note) {
-  if (note.passes.empty() && note.first_invalid.empty()) co_return;
+  if (note.passes.empty() && note.first_invalid.empty() && note.finished.empty()) co_return;
   const Result<> stored = co_await catalog_.change(std::move(note));
   if (!stored && stored.error().is(sqlstate::kChangedMeanwhile)) throw Error(kStartAgain, "");
   or_throw(stored);
@@ -81,7 +81,7 @@ Task<> Reader::heed_offsets(Bookmarks starts) {
     replace_passes(partition, passes_of(partition), std::move(passes), note);
   }
   co_await store(std::move(note));
-  for (const auto& [partition, start] : moved) reaches_.erase(partition);
+  for (const auto& [partition, start] : moved) reaches_[partition] = {};
   // They are its own from now on, and so end no later pass.
   co_await blocking(runtime_, [consumer = consumer_, moved] {
     consumer->commit_and_wait(moved);
@@ -95,14 +95,30 @@ Task<> Reader::take_over() {
   for (auto& [partition, position] : positions_) {
     if (std::exchange(position.is_end_fresh, false) && !position.passes) ends[partition] = position.end;
   }
-  if (ends.empty()) co_return;
-  co_await drop_passes_of_other_logs(ends);
-  for (const TopicPartition& partition : co_await close_abandoned_passes(ends)) {
-    const Passes passes = passes_of(partition);
-    if (is_open(passes) && !may_continue(passes.back())) continue;  // Another has opened it meanwhile.
-    reaches_.try_emplace(partition, Reach{.of_others = ends.at(partition) - 1});
-    positions_.at(partition).passes = passes;
+  if (!ends.empty()) {
+    co_await drop_passes_of_other_logs(ends);
+    co_await settle_passes(ends);
   }
+  for (const auto& [partition, end] : ends) {
+    Position& position = positions_.at(partition);
+    const Passes passes = passes_of(partition);
+    if (is_open(passes) && passes.back().rule != rule_number_) continue;  // Another has opened it meanwhile.
+    const auto [entry, is_new] = reaches_.try_emplace(partition);
+    Reach& reach = entry->second;
+    if ((is_new && !is_first_) || (is_open(passes) && reach.end() == 0)) reach.others_end = end;
+    reach.saved_end = std::max(reach.saved_end, position.trail.next_offset());
+    if (position.trail.fetched() && !reach.witness) reach.witness = position.trail.fetched()->last_message;
+    position.passes = passes;
+  }
+  const auto has_reach = [&](const auto& entry) { return reaches_.contains(entry.first); };
+  if (missing_topic_.empty() && std::ranges::all_of(positions_, has_reach)) knows_all_reaches_ = true;
+}
+
+// For a log that is no longer the one that was read. Records may have come of any message that it has.
+void Reader::forget_reach(const TopicPartition& partition) {
+  reaches_.erase(partition);
+  is_first_ = knows_all_reaches_ = false;
+  if (positions_.contains(partition)) positions_.at(partition).passes.reset();
 }
 
 // One that goes on from a landmark is in the log that was checked when reading began, or its trail will tell.
@@ -136,44 +152,42 @@ Task<> Reader::drop_passes_of_other_logs(Offsets ends) {
   }
   catalog::NoteReading note{.source = source_};
   for (const auto& [partition, passes] : before) {
-    if (passes != after.at(partition)) reaches_.erase(partition);
+    if (passes != after.at(partition)) forget_reach(partition);
     replace_passes(partition, passes, after.at(partition), note);
   }
   co_await store(std::move(note));
 }
 
-// Returns the partitions in which no other reader's pass is still open.
-Task<std::vector<TopicPartition>> Reader::close_abandoned_passes(Offsets ends) {
+// Ends the open passes that this reader cannot go on with. A partition that its topic has lost needs none.
+// And a pass has another rule if 0.5.1 has changed that, or if a first zone has been given. Its rule then
+// keeps all that the log has.
+Task<> Reader::settle_passes(Offsets ends) {
   catalog::NoteReading note{.source = source_};
-  std::vector<TopicPartition> free;
-  for (const auto& [partition, end] : ends) {
-    if (Passes passes = passes_of(partition);
-        is_open(passes) && !(settings_.is_enabled && may_continue(passes.back()))) {
-      if (passes.back().reader.value_or(number_) != number_ && runtime_.now() < started_at_ + kHandOver)
-        continue;
-      close_last(passes, end - 1, *router_.table(table_));
-      replace_passes(partition, passes_of(partition), std::move(passes), note);
+  for (const TopicPartition& partition : open_partitions(*source(), settings_, number_)) {
+    Passes passes = passes_of(partition);
+    if (!discovered_.contains(partition) && discovered_.contains({partition.topic, 0})) {
+      passes.clear();
+    } else if (passes.back().rule != rule_number_ && ends.contains(partition)) {
+      close_last(passes, ends.at(partition) - 1, *router_.table(table_));
     }
-    free.push_back(partition);
+    replace_passes(partition, passes_of(partition), std::move(passes), note);
   }
   co_await store(std::move(note));
-  co_return free;
 }
 
-// All that the reader of a disabled subscription does, so that no pass gets what is produced meanwhile.
-Task<> Reader::close_passes_left_open() {
-  std::vector<TopicPartition> open = co_await list_partitions();
-  std::erase_if(open, [&](const TopicPartition& partition) {
-    return !is_mine(partition) || !is_being_read(passes_of(partition));
-  });
-  while (open.empty()) {  // Until it is cancelled.
-    gauge_.reset();
-    status_ = {.state = "disabled"};
-    co_await catalog_.changes().wait();
+// Makes the last pass an open one of the present rule, which begins no later than its records may.
+void Reader::open_last(Passes& passes, Reach& reach) const {
+  const int64_t first = std::min(reach.first, reach.others_end > 0 ? end_of_closed(passes) : INT64_MAX);
+  if (passes.empty() || passes.back().rule != rule_number_) {
+    if (passes.size() == kPassesMax) passes.erase(passes.begin());
+    passes.push_back({.rule = rule_number_, .first = first});
   }
-  const Ends ends =
-      co_await blocking(runtime_, [gauge = gauge_, open] { return gauge->reachable_ends(open); });
-  co_await close_abandoned_passes(ends.offsets);
+  Pass& pass = passes.back();
+  pass.reader = number_;
+  pass.first = std::min(pass.first, reach.first);
+  const int64_t closed_end = std::exchange(pass.last, std::nullopt).value_or(-1) + 1;
+  reach.own_end = std::max(reach.own_end, closed_end);
+  reach.saved_end = std::max(reach.saved_end, closed_end);
 }
 
 // The partition's passes, once they have the messages of `own`.
@@ -182,16 +196,9 @@ Passes Reader::passes_with(const TopicPartition& partition, const std::optional<
   if (passes != positions_.at(partition).passes) throw Error(kStartAgain, "");
   if (!own) return passes;
   Reach& reach = reaches_.at(partition);
-  reach.own = std::max(reach.own, own->last);
-  if (catalog_.state()->layout < 7) return passes;
-  if (passes.empty() || passes.back().rule != rule_number_) {
-    if (passes.size() == kPassesMax) passes.erase(passes.begin());
-    passes.push_back({.rule = rule_number_, .first = own->first});
-  }
-  Pass& pass = passes.back();
-  pass.reader = number_;
-  pass.first = std::min(pass.first, own->first);
-  reach.own = std::max(reach.own, std::exchange(pass.last, std::nullopt).value_or(-1));
+  reach.first = std::min(reach.first, own->first);
+  reach.own_end = std::max(reach.own_end, own->last + 1);
+  open_last(passes, reach);
   return passes;
 }
 
@@ -201,7 +208,11 @@ bool Reader::add_to_note(const Parcel& parcel, catalog::NoteReading& note) {
   const std::string feed = feed_of(parcel.partition);
   const Passes before = passes_in(*stored, feed);
   Passes after = passes_with(parcel.partition, parcel.own);
-  const bool needs_pass = parcel.own && after != before;
+  const bool goes_on = !before.empty() && before.back().rule == rule_number_;
+  const bool is_in_reading = parcel.own && stored->reading.unfinished.contains(number_) &&
+                             parcel.own->first >= (goes_on ? before.back().first : end_of_closed(before));
+  const bool needs_pass = parcel.own && after != before && !is_in_reading;
+  if (Reach& reach = reaches_.at(parcel.partition); !reach.witness) reach.witness = parcel.first_message;
   for (Pass& pass : after) {
     if (parcel.own) give_witness(pass, parcel.first_message);
   }
@@ -243,8 +254,7 @@ void Reader::adopt_passes(const catalog::NoteReading& stored) {
     const std::string feed = feed_of(partition);
     if (!stored.passes.contains(feed)) continue;
     if (position.passes != stored.passes_before.at(feed)) throw Error(kStartAgain, "");
-    if (!is_open(*std::exchange(position.passes, stored.passes.at(feed))))
-      reaches_.at(partition).of_others = -1;
+    position.passes = stored.passes.at(feed);
   }
 }
 
@@ -258,18 +268,44 @@ Task<> Reader::keep_trying_catalog() {
   }
 }
 
+// A rule that lacks a zone can read no further, and leaves the messages that need one to the next.
+bool Reader::may_close(const Reach& reach) const {
+  return reach.saved_end >= (lacks_zone_ ? reach.own_end : reach.end());
+}
+
+bool Reader::may_close_all(const catalog::SourceDef& source) const {
+  const auto has_reach = [&](const TopicPartition& partition) { return reaches_.contains(partition); };
+  return (is_first_ || knows_all_reaches_) &&
+         std::ranges::all_of(open_partitions(source, settings_, number_), has_reach) &&
+         std::ranges::all_of(reaches_, [&](const auto& entry) { return may_close(entry.second); });
+}
+
+Task<> Reader::finish_when_saved() {
+  while (true) {
+    const auto stored = catalog::find(catalog_.state()->sources, source_);
+    if (stored && may_close_all(*stored)) co_return finish();
+    co_await sleep(runtime_, 20ms);
+  }
+}
+
 // The subscription may have been dropped by now, or made anew.
-Task<> Reader::close_own_passes() {
+Task<> Reader::close_passes() {
   const std::shared_ptr<const catalog::State> state = catalog_.state();
   auto heir = catalog::find(state->sources, subscription_);
   if (!heir) heir = catalog::find(state->dropped_sources, subscription_);
   if (!heir || heir->table != table_ || !co_await confirm_place_()) co_return;
-  catalog::NoteReading note{.source = heir->id};
-  for (const auto& [partition, reach] : reaches_) {
-    Passes passes = passes_in(*heir, feed_of(partition));
-    if (!is_open(passes) || !may_continue(passes.back())) continue;
-    close_last(passes, std::max(reach.own, reach.of_others), *catalog::find(state->tables, table_));
-    replace_passes(partition, passes_in(*heir, feed_of(partition)), std::move(passes), note);
+  catalog::NoteReading note{.source = heir->id, .rules = {{rule_number_, rule_}}};
+  if (may_close_all(*heir) && heir->reading.unfinished.contains(number_)) note.finished[number_] = reading_;
+  for (auto& [partition, reach] : reaches_) {
+    const Passes before = passes_in(*heir, feed_of(partition));
+    const bool is_own = is_open(before) ? before.back().rule == rule_number_
+                                        : heir->id == source_ && reach.end() > end_of_closed(before);
+    if (!is_own || !may_close(reach)) continue;
+    Passes passes = before;
+    open_last(passes, reach);
+    give_witness(passes.back(), reach.witness);
+    close_last(passes, reach.end() - 1, *catalog::find(state->tables, table_));
+    replace_passes(partition, before, std::move(passes), note);
   }
   co_await store(std::move(note));
 }

@@ -17,7 +17,8 @@ struct Plan {
 };
 
 // A time in the repeated hour goes from an earlier rule to the present one only if that can state its pass.
-// Any other would read it in a zone that was meant for later messages, though 0.5.1 may have saved it already.
+// Any other would read it in a zone that was meant for later messages, though 0.5.1 may have saved it
+// already.
 Rule as_judge(Rule earlier, const Rule& present) {
   if (!present.contains("transform") && !present.contains("repeated_hour"))
     earlier.try_emplace("repeated_hour", "second");
@@ -34,7 +35,8 @@ Passes Reader::earlier_passes(const TopicPartition& partition, const MessageList
   Passes passes = *position.passes;
   while (!passes.empty() && passes.back().rule == rule_number_) passes.pop_back();
   std::erase_if(passes, [&](const Pass& pass) {
-    return messages.size() == 0 || pass.last < messages[0].offset || pass.first > messages[messages.size() - 1].offset;
+    return messages.size() == 0 || pass.last < messages[0].offset ||
+           pass.first > messages[messages.size() - 1].offset;
   });
   return passes;
 }
@@ -70,9 +72,11 @@ Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
     for (const Pass& pass : earlier) {
       const Rule& rule = rules.at(pass.rule);
       readers[pass.rule] = co_await bound_if_it_fits(rule, columns);
-      plan.earlier.push_back({pass.rule,
-                              {pass.first, pass.last.value()},
-                              co_await bound_if_it_fits(as_judge(rule, rule_), {pass.columns, pass.open_column})});
+      plan.earlier.push_back(
+          {pass.rule,
+           {pass.first, pass.last.value()},
+           co_await bound_if_it_fits(as_judge(rule, rule_), {pass.columns, pass.open_column}),
+           readers[pass.rule]});
       if (pass.rule != rule_number_ && std::ranges::count(plan.rules, pass.rule) == 0)
         plan.rules.push_back(pass.rule);
     }
@@ -83,12 +87,12 @@ Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
     std::vector<Parcel> parcels;
     for (const auto& [partition, some] : *polled) {
       const Plan& plan = plans.at(partition);
-      Parcel& parcel = parcels.emplace_back(Parcel{.partition = partition,
-                                                   .first_message = some.first,
-                                                   .next_offset = *some.next_offset});
+      Parcel& parcel = parcels.emplace_back(
+          Parcel{.partition = partition, .first_message = some.first, .next_offset = *some.next_offset});
       std::map<uint32_t, MessageList> shares;
       if (!plan.earlier.empty())
-        shares = by_rule(some.with_values, partition, means, plan.earlier, plan.rules.back());
+        shares = by_rule(some.with_values, partition, means, plan.earlier, plan.rules.back(),
+                         *readers.at(plan.rules.back()));
       for (const uint32_t rule : plan.rules) {
         if (!readers.at(rule)) continue;
         const MessageList& share = plan.earlier.empty() ? some.with_values : shares[rule];
@@ -99,6 +103,8 @@ Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
     }
     return parcels;
   });
+  for (Parcel& parcel : load.parcels)
+    parcel.follows_gap = std::exchange(positions_.at(parcel.partition).has_gap, false);
 }
 
 Task<std::shared_ptr<const BoundRule>> Reader::bound(Rule rule, Columns columns) {

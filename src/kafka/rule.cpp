@@ -1,5 +1,6 @@
 #include "kafka/rule.h"
 
+#include "format/print.h"
 #include "format/readers/local_times.h"
 #include "kafka/transform.h"
 #include "server/record_stream.h"
@@ -8,6 +9,12 @@ namespace millrace::kafka {
 namespace {
 
 using catalog::kTableZone;
+
+MessageList list_of(const Message& message) {
+  MessageList list;
+  list.add(message);
+  return list;
+}
 
 MessageList those_of(const MessageList& messages, const auto& is_wanted) {
   MessageList some;
@@ -18,6 +25,21 @@ MessageList those_of(const MessageList& messages, const auto& is_wanted) {
 }
 
 }  // namespace
+
+std::vector<TopicPartition> open_partitions(const catalog::SourceDef& source, const Settings& settings,
+                                            uint32_t reader) {
+  std::vector<TopicPartition> open;
+  for (const auto& [feed, passes] : source.passes) {
+    const auto partition = is_open(passes) ? partition_of_feed(feed, source.name, settings) : std::nullopt;
+    if (partition && reader_of(*partition, settings) == reader) open.push_back(*partition);
+  }
+  return open;
+}
+
+bool has_to_finish(const catalog::SourceDef& source, const Settings& settings, uint32_t reader) {
+  return is_finishing(source) &&
+         (source.reading.unfinished.contains(reader) || !open_partitions(source, settings, reader).empty());
+}
 
 BoundRule::BoundRule(const Rule& rule, partition::TableDef table) {
   table.options.zone = rule.contains(kTableZone) ? std::optional(rule.at(kTableZone)) : std::nullopt;
@@ -36,30 +58,37 @@ feed::Terms BoundRule::terms() const {
   return terms;
 }
 
-std::set<int64_t> BoundRule::refused(const MessageList& messages, const TopicPartition& partition,
-                                     const Means& means) const {
-  const auto try_to_read = [&](const MessageList& some) -> std::optional<Decoded> {
-    try {
-      return read(some, partition, means);
-    } catch (const format::MissingZone&) {
-      return std::nullopt;
-    }
-  };
-  const std::optional<Decoded> all = try_to_read(messages);
+std::set<int64_t> BoundRule::flawed(const MessageList& messages, const TopicPartition& partition,
+                                    const Means& means) const try {
+  return read(messages, partition, means).invalid_offsets;
+} catch (const format::MissingZone&) {
+  if (messages.size() == 1) return {messages[0].offset};
   std::set<int64_t> offsets;
-  for (size_t i = 0; i < messages.size(); ++i) {
-    if (all && !all->invalid_offsets.contains(messages[i].offset)) continue;
-    MessageList one;
-    one.add(messages[i]);
-    const std::optional<Decoded> alone = try_to_read(one);
-    if (!alone || (!alone->invalid.empty() && !alone->has_records()))
-      offsets.insert(messages[i].offset);
-  }
+  for (size_t i = 0; i < messages.size(); ++i) offsets.merge(flawed(list_of(messages[i]), partition, means));
   return offsets;
 }
 
+std::set<std::vector<std::string>> BoundRule::keys(const Message& message, const TopicPartition& partition,
+                                                   const Means& means) const try {
+  const Decoded decoded = read(list_of(message), partition, means);
+  std::set<std::vector<std::string>> keys;
+  const auto add_keys = [&](const Batch& records) {
+    for (size_t row = 0; row < records.rows; ++row) {
+      std::vector<std::string> key;
+      key.reserve(options_.key.size());
+      for (const uint32_t column : options_.key) key.push_back(format::to_text(records.columns[column], row));
+      keys.insert(std::move(key));
+    }
+  };
+  for (const Decoded::Packed& part : decoded.earlier) add_keys(from_bytes<Batch>(part.records));
+  add_keys(decoded.records);
+  return keys;
+} catch (const format::MissingZone&) {
+  return {};
+}
+
 Decoded BoundRule::read(const MessageList& messages, const TopicPartition& partition,
-                             const Means& means) const {
+                        const Means& means) const {
   Contents contents(formats_, means.schemas, partition.topic);
   return transform_ ? transform(messages, partition, contents, *transform_, means.pool, means.bytes_max)
                     : decode(messages, contents, options_, means.bytes_max);
@@ -67,17 +96,32 @@ Decoded BoundRule::read(const MessageList& messages, const TopicPartition& parti
 
 std::map<uint32_t, MessageList> by_rule(const MessageList& messages, const TopicPartition& partition,
                                         const Means& means, std::span<const EarlierPass> passes,
-                                        uint32_t present) {
+                                        uint32_t present, const BoundRule& present_reader) {
   std::map<int64_t, uint32_t> rules;
+  std::map<int64_t, const BoundRule*> read_in_part;  // By these, which have them so far.
+  const auto keeps_keys = [&](const BoundRule& later, const Message& message) {
+    return std::ranges::includes(later.keys(message, partition, means),
+                                 read_in_part.at(message.offset)->keys(message, partition, means));
+  };
   for (const EarlierPass& pass : passes) {
     const MessageList own = those_of(messages, [&](int64_t offset) {
-      return offset >= pass.offsets.first && offset <= pass.offsets.last && !rules.contains(offset);
+      return offset >= pass.offsets.first && offset <= pass.offsets.last &&
+             (!rules.contains(offset) || read_in_part.contains(offset));
     });
-    const std::set<int64_t> refused =
-        pass.judge ? pass.judge->refused(own, partition, means) : std::set<int64_t>();
+    const std::set<int64_t> flawed =
+        pass.judge ? pass.judge->flawed(own, partition, means) : std::set<int64_t>();
     for (size_t i = 0; i < own.size(); ++i) {
-      if (!refused.contains(own[i].offset)) rules[own[i].offset] = pass.rule;
+      const int64_t offset = own[i].offset;
+      if (flawed.contains(offset) && pass.judge->keys(own[i], partition, means).empty()) continue;
+      if (read_in_part.contains(offset) && pass.reader && !keeps_keys(*pass.reader, own[i])) continue;
+      rules[offset] = pass.rule;
+      read_in_part.erase(offset);
+      if (flawed.contains(offset) && pass.reader) read_in_part[offset] = pass.reader.get();
     }
+  }
+  for (size_t i = 0; i < messages.size(); ++i) {
+    if (read_in_part.contains(messages[i].offset) && keeps_keys(present_reader, messages[i]))
+      rules.erase(messages[i].offset);
   }
   std::map<uint32_t, MessageList> shares;
   for (size_t i = 0; i < messages.size(); ++i)

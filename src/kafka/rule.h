@@ -18,14 +18,13 @@ using Rule = catalog::SourceDef::Rule;
 using Pass = catalog::SourceDef::Pass;
 using Passes = std::vector<Pass>;
 
-// Whether a reader has yet to close the last one.
-inline bool is_being_read(const Passes& passes) {
-  return !passes.empty() && !passes.back().last && passes.back().reader;
-}
+inline bool is_open(const Passes& passes) { return !passes.empty() && !passes.back().last; }
 
-inline bool has_open_pass(const catalog::SourceDef& source) {
-  return std::ranges::any_of(source.passes, [](const auto& entry) { return is_being_read(entry.second); });
-}
+// The reader's partitions whose last pass is open.
+std::vector<TopicPartition> open_partitions(const catalog::SourceDef& source, const Settings& settings,
+                                            uint32_t reader);
+// Whether the subscription is disabled, but this reader must still run until it can close its passes.
+bool has_to_finish(const catalog::SourceDef& source, const Settings& settings, uint32_t reader);
 
 struct Means {
   Schemas schemas;
@@ -43,9 +42,12 @@ class BoundRule {
 
   // Throws format::MissingZone.
   Decoded read(const MessageList& messages, const TopicPartition& partition, const Means& means) const;
-  // The offsets of the messages of which it can make no record.
-  std::set<int64_t> refused(const MessageList& messages, const TopicPartition& partition,
-                            const Means& means) const;
+  // The offsets of the messages of which it refuses any record.
+  std::set<int64_t> flawed(const MessageList& messages, const TopicPartition& partition,
+                           const Means& means) const;
+  // The keys of the records that it makes of the message, as text.
+  std::set<std::vector<std::string>> keys(const Message& message, const TopicPartition& partition,
+                                          const Means& means) const;
 
  private:
   Formats formats_;
@@ -57,14 +59,17 @@ class BoundRule {
 struct EarlierPass {
   uint32_t rule;
   Stretch offsets;
-  // For the columns that the table had then, since a later rule may have read what it refused. Null if it no
-  // longer fits the table.
+  // For the columns that the table had then, since a later rule may have read what it refused; and for those
+  // that it has now. Null if it no longer fits the table.
   std::shared_ptr<const BoundRule> judge;
+  std::shared_ptr<const BoundRule> reader;
 };
 
-// Gives each message to the rule of the first pass that has it and does not refuse it, or else to `present`.
+// Gives each message to the rule of the first pass that has it and makes a record of it, or else to the
+// present rule. If only some of its records are valid there, a later rule that gives those the same keys
+// takes it over.
 std::map<uint32_t, MessageList> by_rule(const MessageList& messages, const TopicPartition& partition,
                                         const Means& means, std::span<const EarlierPass> passes,
-                                        uint32_t present);
+                                        uint32_t present, const BoundRule& present_reader);
 
 }  // namespace millrace::kafka

@@ -40,6 +40,8 @@ Service::Service(catalog::Service& catalog, consensus::Host& groups, feed::Clien
   Rpc& rpc = feeds.router().rpc();
   serving_ = {
       rpc.serve<AskReader>([this](const Caller&, AskReader request) { return answer(request); }),
+      rpc.serve<query::ListReaderTerms>(
+          [this](const Caller&, query::ListReaderTerms request) { return list_terms(request); }),
       rpc.serve<ListSettingAside>([this](const Caller&, ListSettingAside) { return list_setting_aside(); })};
   queries.add_table(subscriptions_view(rpc, catalog));
   queries.check_sources_with(
@@ -83,11 +85,13 @@ void Service::follow(const catalog::State& state) {
   std::erase_if(finishing_, [](const Subscription& old) {
     return std::ranges::all_of(old.readers, [](const auto& entry) { return entry.second.has_finished(); });
   });
+  std::erase_if(begun_, [&](const auto& entry) { return !catalog::find(state.sources, entry.first.first); });
   for (auto next = subscriptions_.begin(); next != subscriptions_.end();) {
     const auto entry = next++;
     const Subscription& subscription = entry->second;
     const auto source = catalog::find(state.sources, entry->first);
     if (source && source->options == subscription.source->options &&
+        source->reading.number == subscription.source->reading.number &&
         rule_in(state, *source) == subscription.rule)
       continue;
     // Each replica of the first reader's partition sees to it, since any of them may stop.
@@ -114,8 +118,8 @@ void Service::finish_readers(Subscription subscription) {
 }
 
 // A reader runs where this is led.
-consensus::GroupId Service::group_of(const Subscription& subscription, uint32_t reader) const {
-  const partition::TablePtr table = catalog::find(catalog_.state()->tables, subscription.source->table);
+consensus::GroupId Service::group_of(partition::TableId id, uint32_t reader) const {
+  const partition::TablePtr table = catalog::find(catalog_.state()->tables, id);
   return partition::group_id(table->colocate_with != 0 ? table->colocate_with : table->id, reader);
 }
 
@@ -123,9 +127,9 @@ consensus::GroupId Service::group_of(const Subscription& subscription, uint32_t 
 void Service::divide_memory() {
   size_t readers = 0;
   for (const auto& [id, subscription] : subscriptions_) {
-    for (uint32_t number = 0; subscription.settings.is_enabled && number < subscription.settings.readers;
-         ++number)
-      readers += groups_.find(group_of(subscription, number)) != nullptr ? 1 : 0;
+    const bool may_read = subscription.settings.is_enabled || !subscription.readers.empty();
+    for (uint32_t number = 0; may_read && number < subscription.settings.readers; ++number)
+      readers += groups_.find(group_of(subscription.source->table, number)) != nullptr ? 1 : 0;
   }
   const size_t share = runtime_.memory().limit_bytes() / 8 / std::max<size_t>(std::bit_ceil(readers), 8);
   surroundings_.queue_bytes = std::clamp(share, size_t{32} << 10, size_t{128} << 20);
@@ -139,21 +143,40 @@ void Service::place_readers(Subscription& subscription) {
   const auto connection = [this, source = subscription.source] {
     return whole_connection(*source, offsets_owner(*catalog_.state()), vault_);
   };
-  const bool has_work = subscription.settings.is_enabled ||
-                        has_open_pass(*catalog::find(catalog_.state()->sources, subscription.source->id));
+  const auto stored = catalog::find(catalog_.state()->sources, subscription.source->id);
+  std::erase_if(subscription.readers, [](const auto& entry) { return entry.second.has_finished(); });
   for (uint32_t number = 0; number < subscription.settings.readers; ++number) {
-    const consensus::GroupId id = group_of(subscription, number);
-    if (const consensus::Group* group = groups_.find(id); has_work && group != nullptr && group->leading()) {
-      // Another node may have led meanwhile.
-      if (std::exchange(subscription.terms[number], group->term()) != group->term())
-        subscription.readers.erase(number);
-      subscription.readers.try_emplace(
-          number, surroundings_, *subscription.source, subscription.settings, subscription.rule, connection,
-          number, [this, id, term = group->term()] { return confirm_leading(groups_, id, term); });
-    } else {
-      subscription.readers.erase(number);
-    }
+    const consensus::GroupId id = group_of(stored->table, number);
+    const consensus::Group* group = groups_.find(id);
+    const consensus::Term term = group != nullptr && group->leading() ? group->term() : 0;
+    // In a new term, another node may have led meanwhile.
+    if (std::exchange(subscription.terms[number], term) != term) subscription.readers.erase(number);
+    if (term == 0 || subscription.readers.contains(number) ||
+        (!subscription.settings.is_enabled && !has_to_finish(*stored, subscription.settings, number)))
+      continue;
+    subscription.readers.try_emplace(number, surroundings_, *subscription.source, subscription.settings,
+                                     subscription.rule, connection, number, is_first(*stored, number, term),
+                                     [this, id, term] { return confirm_leading(groups_, id, term); });
   }
+}
+
+// Call once for each reader that starts. Without a reading, every reader opens a pass before it writes.
+bool Service::is_first(const catalog::SourceDef& source, uint32_t reader, consensus::Term term) {
+  const auto unfinished = source.reading.unfinished.find(reader);
+  if (unfinished == source.reading.unfinished.end()) return true;
+  return std::exchange(begun_[{source.id, reader}], source.reading.number) != source.reading.number &&
+         unfinished->second == term;
+}
+
+Task<query::ListReaderTerms::Reply> Service::list_terms(query::ListReaderTerms request) const {
+  query::ListReaderTerms::Reply terms;
+  const partition::TablePtr table = catalog::find(catalog_.state()->tables, request.table);
+  for (uint32_t reader = 0; table && reader < std::min<size_t>(request.readers, table->partitions.size());
+       ++reader) {
+    const consensus::Group* group = groups_.find(group_of(table->id, reader));
+    if (group != nullptr && group->leading()) terms[reader] = group->term();
+  }
+  co_return terms;
 }
 
 // Otherwise they would hold the watermark until they timed out.

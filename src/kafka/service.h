@@ -8,6 +8,7 @@
 #include "kafka/protocol.h"
 #include "kafka/reader.h"
 #include "query/service.h"
+#include "query/source_messages.h"
 
 namespace millrace::kafka {
 
@@ -35,9 +36,11 @@ class Service {
   Task<> keep_placing();
   void follow(const catalog::State& state);
   void finish_readers(Subscription subscription);
-  consensus::GroupId group_of(const Subscription& subscription, uint32_t reader) const;
+  consensus::GroupId group_of(partition::TableId table, uint32_t reader) const;
   void divide_memory();
   void place_readers(Subscription& subscription);
+  bool is_first(const catalog::SourceDef& source, uint32_t reader, consensus::Term term);
+  Task<query::ListReaderTerms::Reply> list_terms(query::ListReaderTerms request) const;
   Task<> keep_closing_feeds(std::shared_ptr<const catalog::SourceDef> dropped);
   Task<> close_feeds(std::shared_ptr<const catalog::SourceDef> dropped);
   Task<AskReader::Reply> answer(AskReader request) const;
@@ -51,6 +54,8 @@ class Service {
   Surroundings surroundings_;
   std::map<uint32_t, Subscription> subscriptions_;
   std::list<Subscription> finishing_;  // Altered or dropped. Readers of the same name wait for them.
+  // By subscription and reader: the number of the last reading for which one has run here.
+  std::map<std::pair<uint32_t, uint32_t>, uint64_t> begun_;
   std::vector<std::shared_ptr<void>> serving_;
   TaskScope tasks_;
 };

@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "base/finalized.h"
+#include "catalog/model/source_rules.h"
 #include "format/parse.h"
 #include "kafka/handle.h"
 #include "kafka/refuse.h"
@@ -19,8 +20,9 @@ namespace {
 
 constexpr int64_t kReadersMax = 64;
 constexpr size_t kTopicBytesMax = 249;
-constexpr std::string_view kOptions[] = {"format", "key_format", "schema_registry", "transform", "zone",
-                                         "repeated_hour", "epoch",  "readers",    "idle_after",      "enabled"};
+constexpr std::string_view kOptions[] = {"format",     "key_format",    "schema_registry", "transform",
+                                         "zone",       "repeated_hour", "epoch",           "readers",
+                                         "idle_after", "enabled"};
 
 Format format_of(std::string_view text, bool of_key) {
   if (text == "json") return Format::kJson;
@@ -107,6 +109,21 @@ bool is_feed_of(std::string_view feed, std::string_view subscription, const std:
   return number < kPartitionsMax && feed == prefix + std::to_string(number);
 }
 
+std::optional<TopicPartition> partition_of_feed(std::string_view feed, std::string_view subscription,
+                                                const Settings& settings) {
+  for (const std::string& topic : settings.topics) {
+    if (is_feed_of(feed, subscription, topic))
+      return TopicPartition{topic,
+                            static_cast<int32_t>(format::parse_integer(feed.substr(feed.rfind('/') + 1)))};
+  }
+  return std::nullopt;
+}
+
+uint32_t reader_of(const TopicPartition& partition, const Settings& settings) {
+  const size_t topic = std::ranges::find(settings.topics, partition.topic) - settings.topics.begin();
+  return (topic + partition.number) % settings.readers;
+}
+
 Settings settings_of(const std::map<std::string, std::string>& options) {
   Settings settings{.conventions = {.names_zone = options.contains("zone")}};
   for (const auto& [name, value] : options) {
@@ -118,7 +135,8 @@ Settings settings_of(const std::map<std::string, std::string>& options) {
     if (name == "readers") settings.readers = readers_of(value);
     if (name == "idle_after") settings.idle_after = idle_after_of(value);
     if (name == "epoch") settings.values.epoch = format::parse_epoch_unit(value);
-    if (name == "repeated_hour") settings.conventions.repeated_hour = format::parse_hour_pass_of_stream(value);
+    if (name == "repeated_hour")
+      settings.conventions.repeated_hour = format::parse_hour_pass_of_stream(value);
     if (name == "zone") settings.values.zone = format::parse_load_zone(value);
   }
   return settings;
@@ -126,8 +144,7 @@ Settings settings_of(const std::map<std::string, std::string>& options) {
 
 Settings settings_of(const catalog::SourceDef& source, const catalog::State& state) {
   Settings settings = settings_of(source.options);
-  settings.readers =
-      std::min<size_t>(settings.readers, catalog::find(state.tables, source.table)->partitions.size());
+  settings.readers = reader_count(source, *catalog::find(state.tables, source.table));
   return settings;
 }
 

@@ -68,11 +68,12 @@ Task<Batch> describe(Rpc& rpc, std::shared_ptr<const catalog::State> state, std:
     if (!state->allows(user, Right::kAdmin)) break;
     const Properties properties = shown_connection(*source, offsets_owner(*state));
     const Settings settings = settings_of(*source, *state);
-    const ReaderStatus absent{.state = settings.is_enabled      ? "down"
-                                       : has_open_pass(*source) ? "stopping"
-                                                                : "disabled"};
-    for (uint32_t reader = 0; reader < settings.readers; ++reader)
+    for (uint32_t reader = 0; reader < settings.readers; ++reader) {
+      const ReaderStatus absent{.state = settings.is_enabled                        ? "down"
+                                         : has_to_finish(*source, settings, reader) ? "stopping"
+                                                                                    : "disabled"};
       rows.push_back({source, catalog::find(state->tables, source->table), properties, reader, {}, absent});
+    }
   }
   std::vector<Task<>> calls;
   for (Row& row : rows) {

@@ -88,6 +88,14 @@ class ChangingTopic(StrictMeters):
         states = f"SELECT DISTINCT state FROM millrace.feeds WHERE table_name = '{self.table}' AND feed <> ''"
         eventually(lambda: self.node.sql(states) == [("closed",)])
 
+    def alter(self, *actions: str) -> None:
+        for action in actions:
+            self.node.sql(f"ALTER SUBSCRIPTION {self.table} {action}")
+
+    def disable(self) -> None:
+        self.alter("DISABLE")
+        eventually(lambda: self.readers("state") == {("disabled",)})
+
     def readers(self, columns: str) -> set[tuple[Any, ...]]:
         return {*self.node.sql(f"SELECT {columns} FROM millrace.subscriptions")}
 

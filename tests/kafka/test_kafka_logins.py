@@ -40,6 +40,8 @@ def test_a_scram_login_returns_the_nonce_as_kafka_4_demands(cluster: Cluster) ->
                            security.protocol=sasl_plaintext sasl.mechanism=SCRAM-SHA-256
                            sasl.username=ann sasl.password=hers' PUBLICATION t WITH (table = '{table}')""")
         eventually(lambda: returned)
+        if HAS_OLD_LIBRARY:
+            eventually(lambda: cluster[0].sql("SELECT 1 FROM millrace.subscriptions WHERE error ~ '2.6.1'"))
     with where_it_shows():
         assert returned[0] in given
 

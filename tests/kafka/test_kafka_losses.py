@@ -150,6 +150,30 @@ def test_a_loss_is_stored_before_the_offset_passes_it(cluster: Cluster) -> None:
         await_loss(topic)
 
 
+@pytest.mark.parametrize("way", ["running", "disabled", "made anew"])
+def test_the_finals_that_may_lack_deleted_messages_name_their_feed(topic: ChangingTopic, way: str) -> None:
+    """The messages of the seconds from 100 to 179 are lost."""
+    log = read_from_start(topic)
+    if way == "disabled":
+        topic.disable()
+    if way == "made anew":
+        topic.broker.delete(topic.table)
+        topic.make(log := topic.messages(300)[80:])
+    else:
+        topic.broker.first[topic.table] = 180
+        log += topic.messages(300)
+    topic.alter("ENABLE")
+    topic.await_commit(len(log))
+    topic.node.sql(f"CALL seal('{topic.table}', '{at(400)}')")
+
+    def missing(second: int) -> object:
+        return eventually(lambda: topic.node.sql(f"""SELECT missing_feeds FROM {topic.view}
+            WHERE window_status = 'final' AND window_start = '{at(second)}'"""))[0][0]
+
+    assert [missing(second) for second in (90, 180)] == [f"{topic.table}/{topic.table}/0"] * 2
+    assert not missing(50) and (not missing(300) or way == "made anew")
+
+
 def test_retention_of_what_was_read_is_no_loss(topic: ChangingTopic) -> None:
     log = read_from_start(topic)
     topic.broker.first[topic.table] = 100

@@ -1,4 +1,4 @@
-"""The order of a partition's messages places the local times of an hour that comes twice."""
+"""A message's local time in the hour that comes twice is invalid, until a transform states its pass."""
 
 import json
 from collections.abc import Iterator
@@ -9,11 +9,18 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.changing_broker import ChangingBroker
-from harness.cluster import Cluster, eventually
+from harness.cluster import Cluster
 from harness.topics import ChangingTopic
 
 # In Berlin, the fifth to the twelfth are in that hour.
 NIGHT = [datetime(2025, 10, 25, 23, tzinfo=timezone.utc) + step * timedelta(minutes=15) for step in range(16)]
+
+CLEAR = NIGHT[:4] + NIGHT[12:]
+WITH_OFFSETS = """transform = $$
+  SELECT (r->>'meter')::int AS meter, (r->>'kw')::int AS kw, r->'extra' AS extra,
+         ((r->>'ts') || CASE WHEN (r#>>'{extra,summer}')::boolean THEN '+02' ELSE '+01' END)::timestamptz
+         %s AS ts
+  FROM message, jsonb_array_elements(value) r$$"""
 
 
 @pytest.fixture
@@ -28,7 +35,8 @@ def topic(shared_cluster: Cluster) -> Iterator[ChangingTopic]:
 
 
 def local(step: int, meter: int = 1) -> dict[str, object]:
-    return {"meter": meter, "ts": f"{NIGHT[step].astimezone(ZoneInfo('Europe/Berlin')):%F %T}", "kw": step}
+    return {"meter": meter, "ts": f"{NIGHT[step].astimezone(ZoneInfo('Europe/Berlin')):%F %T}", "kw": step,
+            "extra": {"summer": step < 8}}
 
 
 def stored(topic: ChangingTopic) -> list[datetime]:
@@ -36,54 +44,39 @@ def stored(topic: ChangingTopic) -> list[datetime]:
                                                "ORDER BY kw, ts")]
 
 
-@pytest.mark.parametrize("meters", [1, 3])
-def test_the_hour_is_placed_across_fetches_and_a_restart(topic: ChangingTopic, meters: int) -> None:
-    log = [json.dumps([local(step, meter) for meter in range(meters)], indent=1) if meters > 1
-           else json.dumps(local(step)) for step in range(16)]
-    log[6:6] = ['{"meter": ', json.dumps({"meter": 9, "ts": "never"})]
-    topic.make(log[:4])
-    topic.await_commit(4)
-    topic.broker.open_from[0] = 11
-    topic.make(log)
-    eventually(topic.aside)
-    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} DISABLE")
-    eventually(lambda: topic.readers("state") == {("disabled",)})
-    topic.await_commit(4)
-    topic.broker.open_from.clear()
-    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} ENABLE")
-    topic.await_commit(18)
-    assert stored(topic) == NIGHT and topic.count() == 16 * meters
-    assert topic.aside("left(aside_cause, 9)") == [("offset 6:",), ("offset 7:",)]
+def read_night(topic: ChangingTopic, per_message: int) -> list[str]:
+    records = [local(step) for step in range(16)]
+    topic.make(log := [json.dumps(records[at:at + per_message]) for at in range(0, 16, per_message)])
+    topic.await_commit(len(log))
+    assert stored(topic) == CLEAR and topic.aside() == [("invalid",)] * 8
+    topic.disable()
+    return log
 
 
-def test_a_history_that_ends_in_the_hour_is_set_aside_until_the_rest_has_come(topic: ChangingTopic) -> None:
-    log = [json.dumps(local(step)) for step in range(16)]
-    topic.make(log[:7])
-    topic.await_commit(7)
-    assert stored(topic) == NIGHT[:4] and topic.aside() == [("invalid",)] * 3
-    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} DISABLE")
-    eventually(lambda: topic.readers("state") == {("disabled",)})
-    topic.make(log)
-    for action in "REFRESH PUBLICATION", "ENABLE":
-        topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} {action}")
-    topic.await_commit(16)
+def refresh(topic: ChangingTopic, log: list[str], options: str) -> None:
+    topic.alter(f"SET ({options})", "REFRESH PUBLICATION", "ENABLE")
+    log.append("[]")
+    topic.await_commit(len(log))
+
+
+@pytest.mark.parametrize("per_message", [1, 16])
+def test_a_transform_states_the_pass_of_what_was_set_aside(topic: ChangingTopic, per_message: int) -> None:
+    log = read_night(topic, per_message)
+    refresh(topic, log, WITH_OFFSETS % "")
+    assert stored(topic) == NIGHT
+    topic.unsubscribe()
+    topic.broker.offsets.clear()  # All is read once more, by the rules that it had.
+    topic.subscribe("earliest")
+    topic.await_commit(len(log))
     assert stored(topic) == NIGHT
 
 
-def test_a_message_with_both_passes_may_be_repeated_while_others_wait(topic: ChangingTopic) -> None:
-    log = [json.dumps(local(step)) for step in range(16)]
-    log[6:6] = [json.dumps([local(step, 2) for step in range(16)])] * 2
-    topic.make(log)
-    topic.await_commit(18)
-    assert stored(topic) == NIGHT and topic.count() == 32 and topic.aside() == []
+def test_a_message_is_not_read_again_by_a_rule_that_gives_its_saved_records_other_keys(
+        topic: ChangingTopic) -> None:
+    refresh(topic, read_night(topic, 16), WITH_OFFSETS % "+ INTERVAL '1 minute'")
+    assert stored(topic) == CLEAR
 
 
-def test_an_earlier_rule_places_the_hour_when_it_is_read_again(topic: ChangingTopic) -> None:
-    topic.make([json.dumps(local(step)) for step in range(16)])
-    topic.await_commit(16)
-    topic.unsubscribe()
-    topic.broker.offsets.clear()
-    topic.node.sql(f"ALTER TABLE {topic.table} SET (zone = 'UTC')")
-    topic.subscribe("earliest")
-    topic.await_commit(16)
-    assert stored(topic) == NIGHT and topic.aside() == []
+def test_a_later_zone_does_not_place_the_hour(topic: ChangingTopic) -> None:
+    refresh(topic, read_night(topic, 1), "zone = 'UTC'")
+    assert stored(topic) == CLEAR

@@ -1,7 +1,7 @@
 """A message is saved once, though the zone or the transform that makes its key is changed."""
 
 import json
-import subprocess
+import random
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from pathlib import Path
@@ -9,11 +9,11 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.changing_broker import ChangingBroker
+from harness.changing_broker import DENIED, ChangingBroker
 from harness.cluster import PROGRAM, Cluster, eventually
 from harness.meters import at
 from harness.programs import PREVIOUS
-from harness.topics import ChangingTopic, first_reader
+from harness.topics import ChangingTopic, first_reader, readers_started
 
 EARLIER = """transform = $$SELECT (value->>'meter')::int AS meter,
                                   (value->>'ts')::timestamptz - INTERVAL '1 minute' AS ts FROM message$$"""
@@ -52,6 +52,11 @@ def produce(topic: ChangingTopic, count: int, **more: object) -> None:
     log += [json.dumps({"meter": len(log) + n, "ts": at(0).removesuffix("Z"), **more}) for n in range(count)]
 
 
+def make_change(topic: ChangingTopic, change: str) -> None:
+    topic.disable()
+    run(topic, *CHANGES[change], "ALTER SUBSCRIPTION {table} ENABLE")
+
+
 def await_new_rule(topic: ChangingTopic) -> None:
     def has_changed() -> bool:
         produce(topic, 1)
@@ -72,7 +77,7 @@ def test_a_change_beside_a_live_topic_saves_no_message_twice(topic: ChangingTopi
     for saved in 10, 20, 30:
         produce(topic, 10)
         eventually(lambda: topic.count() == saved)
-    run(topic, *CHANGES[change])
+    make_change(topic, change)
     await_new_rule(topic)
     assert_each_is_saved_once(topic)
 
@@ -81,7 +86,7 @@ def change_after_an_invalid_message(topic: ChangingTopic, change: str) -> None:
     produce(topic, 1, volts=230)
     produce(topic, 9)
     topic.await_commit(10)
-    run(topic, *CHANGES[change])
+    make_change(topic, change)
     await_new_rule(topic)
 
 
@@ -108,6 +113,7 @@ def test_a_restore_after_a_change_saves_no_message_twice(shared_cluster: Cluster
 @pytest.mark.parametrize("anew", [True, False], ids=["made anew", "moved by hand"])
 def test_a_log_that_is_to_be_read_afresh_goes_by_the_present_rule(topic: ChangingTopic, anew: bool) -> None:
     change_after_an_invalid_message(topic, "transform")
+    topic.disable()
     topic.unsubscribe()
     if anew:
         topic.broker.delete(topic.table)
@@ -125,8 +131,7 @@ def test_what_was_read_during_an_upgrade_keeps_its_rule(make_cluster: Callable[.
     cluster = make_cluster()
     for node in cluster.nodes:
         node.program = PREVIOUS
-        node.start()
-    subprocess.run([PREVIOUS, "init", cluster.addresses], check=True, timeout=60, cwd=cluster.directory)
+    cluster.form()
     with closing(ChangingBroker()) as broker:
         topic = subscribed(cluster, broker)
         for number, program in (0, PROGRAM), (1, PROGRAM), (0, PREVIOUS), (2, PROGRAM), (0, PROGRAM):
@@ -135,16 +140,14 @@ def test_what_was_read_during_an_upgrade_keeps_its_rule(make_cluster: Callable[.
             cluster.await_health()
             produce(topic, 10)
             assert_each_is_saved_once(topic)
-        for change in "zone", "transform", "table":
-            with pytest.raises(psycopg.errors.FeatureNotSupported, match="finalize the upgrade first"):
-                run(topic, *CHANGES[change])
-        cluster.run("upgrade", "--finalize")
-        run(topic, "ALTER SUBSCRIPTION {table} SET (readers = 2)")
+        make_change(topic, "zone")
+        await_new_rule(topic)
+        assert topic.table not in cluster.run("upgrade", "--finalize", "--yes").stdout
+        topic.disable()
+        topic.alter("SET (readers = 2)", "ENABLE")
         eventually(lambda: topic.readers("reader, state") == {(0, "running"), (1, "running")})
         produce(topic, 10)
         assert_each_is_saved_once(topic)
-        run(topic, *CHANGES["zone"])
-        await_new_rule(topic)
         topic.unsubscribe()
         broker.offsets.clear()
         run(topic, CHANGES["anew"][1])
@@ -155,6 +158,7 @@ def test_a_change_after_a_lost_commit_saves_no_message_twice(topic: ChangingTopi
     topic.broker.keeps_offsets = False
     produce(topic, 10)
     eventually(lambda: topic.count() == 10)
+    topic.disable()
     topic.unsubscribe()
     topic.broker.keeps_offsets = True
     run(topic, CREATE % EARLIER)
@@ -178,7 +182,7 @@ def test_a_change_after_a_reader_has_died_with_its_commits_saves_no_message_twic
         topic.node = next(node for node in cluster.nodes if node is not dead)
         dead.kill()
         eventually(lambda: first_reader(cluster, topic) is not dead)
-        run(topic, *CHANGES["zone"])
+        make_change(topic, "zone")
         await_new_rule(topic)
         broker.keeps_offsets = True
         produce(topic, 1)
@@ -188,8 +192,7 @@ def test_a_change_after_a_reader_has_died_with_its_commits_saves_no_message_twic
 def test_what_comes_while_it_is_disabled_goes_by_the_new_rule(topic: ChangingTopic) -> None:
     produce(topic, 10)
     topic.await_commit(10)
-    run(topic, "ALTER SUBSCRIPTION {table} DISABLE")
-    eventually(lambda: topic.readers("state") == {("disabled",)})
+    topic.disable()
     produce(topic, 5)
     run(topic, *CHANGES["zone"], "ALTER SUBSCRIPTION {table} ENABLE")
     topic.await_commit(15)
@@ -204,3 +207,88 @@ def test_a_new_column_gives_an_old_rule_no_message_that_a_later_one_has_saved(to
     topic.broker.offsets.clear()
     run(topic, "ALTER TABLE {table} ADD COLUMN volts int", CREATE % EARLIER)
     assert_each_is_saved_once(topic)
+
+
+@pytest.mark.parametrize("statement", [*(CHANGES[change][0] for change in ("zone", "transform", "table")),
+                                       "ALTER SUBSCRIPTION {table} SET (readers = 2)"])
+def test_the_rule_of_an_enabled_subscription_does_not_change(topic: ChangingTopic, statement: str) -> None:
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="DISABLE first"):
+        run(topic, statement)
+    topic.alter("SET (idle_after = '1 minute')", "SET (zone = 'Asia/Dubai')")
+
+
+def test_a_change_does_not_commit_once_the_subscription_has_been_enabled(topic: ChangingTopic) -> None:
+    topic.disable()
+    with topic.node.connect() as session:
+        session.execute(f"BEGIN; {CHANGES['table'][0].format(table=topic.table)}".encode())
+        topic.alter("ENABLE")
+        with pytest.raises(psycopg.errors.SerializationFailure, match="is enabled"):
+            session.execute("COMMIT")
+
+
+def test_a_first_reader_is_disabled_without_reading_its_backlog(cluster: Cluster) -> None:
+    with closing(ChangingBroker()) as broker:
+        topic = subscribed(cluster, broker)
+        topic.disable()
+        broker.open_from[0] = 10
+        produce(topic, 30)
+        started = readers_started(cluster)
+        topic.alter("ENABLE")
+        topic.await_commit(10)
+        topic.alter("DISABLE")
+        # An election gives it a successor, which must wait for the transaction.
+        eventually(lambda: topic.readers("state") == {("disabled",)}
+                   or readers_started(cluster) > started + 1)
+
+
+def test_a_successor_finishes_under_the_old_rule_before_that_can_change(cluster: Cluster) -> None:
+    with closing(ChangingBroker()) as broker:
+        topic = subscribed(cluster, broker)
+        broker.keeps_offsets = False
+        produce(topic, 10)
+        eventually(lambda: topic.count() == 10)
+        log, broker.missing_as = broker.topics.pop(topic.table), DENIED
+        cluster.restart()
+        topic.alter("DISABLE")
+        assert topic.readers("state") != {("disabled",)}
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="has yet to finish"):
+            run(topic, *CHANGES["zone"])
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="dropped before it had"):
+            run(topic, *CHANGES["anew"])
+        run(topic, CREATE % "readers = 1, enabled = false")
+        log[0].append(log[0][0].replace('"meter": 0', '"meter": 10'))
+        broker.topics[topic.table], broker.keeps_offsets = log, True
+        eventually(lambda: topic.readers("state") == {("disabled",)})
+        assert topic.count() == 11
+        produce(topic, 5)
+        make_change(topic, "zone")
+        topic.await_commit(16)
+        assert counts_by_rule(topic) == [11, 5]
+
+
+@pytest.mark.slow
+def test_changes_among_crashes_give_each_message_the_rule_of_its_time(cluster: Cluster) -> None:
+    """No commit is kept, so every reader starts again from the first message."""
+    chance, counts = random.Random(), list[int]()
+    with closing(ChangingBroker()) as broker:
+        topic = subscribed(cluster, broker)
+        broker.keeps_offsets = False
+        for hours in range(5, 9):
+            produce(topic, 20)
+            eventually(lambda: topic.count() > sum(counts))
+            for action in chance.sample(["DISABLE", "crash", "produce"], 3):
+                print(action)
+                if action == "crash":
+                    victim = chance.choice(cluster.nodes)
+                    victim.kill()
+                    victim.start()
+                    cluster.await_health()
+                else:
+                    produce(topic, 20) if action == "produce" else topic.alter(action)
+            eventually(lambda: topic.readers("state") == {("disabled",)})
+            counts.append(topic.count() - sum(counts))
+            topic.alter(f"SET (zone = '+0{hours}:00')", "ENABLE")
+        broker.keeps_offsets = True
+        produce(topic, 1)
+        assert_each_is_saved_once(topic)
+        assert counts_by_rule(topic)[:-1] == counts

@@ -1,18 +1,15 @@
 """A stray local time holds up no other message, and a replay goes by the rule that first read a message."""
 
 import json
-import subprocess
-import time
 from collections.abc import Callable, Iterator
 from contextlib import closing
-from datetime import date, timedelta
 
 import psycopg
 import pytest
 
 from harness.changing_broker import ChangingBroker
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
+from harness.erasure import release_0_5_0, upgrade
 from harness.meters import at
 from harness.programs import PREVIOUS
 from harness.topics import ChangingTopic
@@ -40,44 +37,38 @@ def produce(topic: ChangingTopic, count: int, **fields: object) -> int:
     return len(log)
 
 
-def create(topic: ChangingTopic, options: str) -> None:
-    topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table} CONNECTION 'bootstrap.servers={topic.broker.address}'
+def create(topic: ChangingTopic, options: str, connection: str = "") -> None:
+    topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table}
+                       CONNECTION 'bootstrap.servers={topic.broker.address} {connection}'
                        PUBLICATION {topic.table} WITH (table = '{topic.table}', {options})""")
 
 
 def change_zone(topic: ChangingTopic) -> None:
-    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} SET (zone = 'Asia/Tokyo', readers = 2)")
+    topic.disable()
+    topic.alter("SET (zone = 'Asia/Tokyo', readers = 2)", "ENABLE")
     eventually(lambda: topic.readers("reader, state") == {(0, "running"), (1, "running")})
 
 
-def test_a_time_in_a_repeated_hour_to_come_holds_up_nothing(cluster: Cluster, broker: ChangingBroker) -> None:
-    topic = subscribed(cluster, broker, "Europe/Berlin")
-    last = date(date.today().year + 1, 10, 31)
-    produce(topic, 1, ts=f"{last - timedelta(days=last.isoweekday() % 7)} 02:30:00")
-
-    def goes_on() -> bool:
-        produce(topic, 1, ts=at(0))
-        time.sleep(0.2)
-        return topic.count() > 0
-
-    eventually(goes_on)
-    assert topic.aside() == [("invalid",)]
+def counts_by_zone(topic: ChangingTopic) -> list[int]:
+    return [count for count, in topic.node.sql(f"SELECT count(*) FROM {topic.table} "
+                                               "GROUP BY ts ORDER BY ts DESC")]
 
 
-@known_issue("hours-8: a stray time in a past repeated hour holds up a busy replay of earlier history")
-def test_a_time_in_a_past_repeated_hour_holds_up_no_replay(cluster: Cluster, broker: ChangingBroker) -> None:
+@pytest.mark.parametrize("night", ["2025-10-26", "2099-10-25"])
+def test_a_time_in_a_repeated_hour_holds_up_no_replay(cluster: Cluster, broker: ChangingBroker,
+                                                      night: str) -> None:
     topic = subscribed(cluster, broker, "Europe/Berlin")
     broker.open_from[0] = 15  # The replay does not reach the end, as if the topic were busy.
-    produce(topic, 1, ts="2025-10-26 02:30:00")
+    produce(topic, 1, ts=f"{night} 02:30:00")
     produce(topic, 20, ts="2025-01-05 10:00:00")
-    eventually(lambda: broker.served >= 15)
-    with where_it_shows():
-        eventually(lambda: topic.count() > 0, seconds=4)
+    topic.await_commit(15)
+    assert topic.count() == 14 and topic.aside() == [("invalid",)]
 
 
 def test_a_change_during_a_replay_saves_no_message_twice(cluster: Cluster, broker: ChangingBroker) -> None:
     topic = subscribed(cluster, broker, "Asia/Dubai")
     topic.await_commit(produce(topic, 20))
+    topic.disable()
     topic.unsubscribe()
     broker.offsets.clear()  # As for the new group of a restore.
     broker.open_from[0] = 5  # The replay gets only so far.
@@ -94,102 +85,75 @@ def old_cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
     cluster = make_cluster()
     for node in cluster.nodes:
         node.program = PREVIOUS
-        node.start()
-    subprocess.run([PREVIOUS, "init", cluster.addresses], check=True, timeout=60, cwd=cluster.directory)
+    cluster.form()
     return cluster
 
 
-def replace_programs(cluster: Cluster) -> None:
-    for node in cluster.nodes:
-        node.program = None
-    cluster.restart()
-
-
-def refusal_of_new_zone(topic: ChangingTopic, kind: str) -> str:
-    """Empty if there is none. It changes nothing."""
-    with closing(topic.node.connect()) as session:
-        session.execute("BEGIN")
-        try:
-            session.execute(f"ALTER {kind} {topic.table} SET (zone = 'Asia/Tokyo')")
-        except psycopg.errors.FeatureNotSupported as refusal:
-            return str(refusal)
-    return ""
-
-
 @pytest.mark.slow
-def test_what_the_last_release_saved_but_did_not_commit_is_not_saved_twice(
-        old_cluster: Cluster, broker: ChangingBroker) -> None:
-    topic = subscribed(old_cluster, broker, "Asia/Dubai")
+@pytest.mark.parametrize("way", ["enabled", "with another group"])
+def test_the_open_passes_of_0_5_0_give_their_zone_to_no_later_message(
+        make_cluster: Callable[..., Cluster], broker: ChangingBroker, way: str) -> None:
+    cluster = release_0_5_0(make_cluster())
+    topic = subscribed(cluster, broker, "Asia/Dubai")
     topic.await_commit(produce(topic, 10))
+    commits = broker.commits
+    eventually(lambda: broker.commits > commits + 1)  # The catalog then knows that it has an offset.
     broker.keeps_offsets = False
     produce(topic, 10)
     eventually(lambda: topic.count() == 20)
-    replace_programs(old_cluster)
-    eventually(lambda: "finalize the upgrade first" in refusal_of_new_zone(topic, "TABLE"))
-    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} DISABLE")
-    old_cluster.restart()  # No reader is left that knows how far it had read.
-    old_cluster.run("upgrade", "--finalize")
+    topic.alter("DISABLE")
+    cluster.program = PREVIOUS
+    for node in cluster.nodes:
+        node.program = PREVIOUS
+    cluster.restart()
+    eventually(lambda: cluster.run("upgrade", "--finalize", check=False).returncode == 0)
+    upgrade(cluster)
     broker.keeps_offsets = True
     for kind in "SUBSCRIPTION", "TABLE":
-        assert "has not run since the upgrade" in refusal_of_new_zone(topic, kind)
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="has not run since"):
+            topic.node.sql(f"ALTER {kind} {topic.table} SET (zone = 'Asia/Tokyo')")
     topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
-    create(topic, "zone = 'Asia/Tokyo'")
-    topic.await_commit(20)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="another group.id"):
+        create(topic, "zone = 'Asia/Tokyo'")
+    if way == "enabled":
+        create(topic, "readers = 1")
+        change_zone(topic)
+    else:
+        broker.offsets[topic.table, 0] = 20, ""
+        create(topic, "zone = 'Asia/Tokyo'", "group.id=other")
     topic.await_commit(produce(topic, 5))
-    assert topic.node.sql(f"SELECT count(*) FROM {topic.table} GROUP BY ts ORDER BY ts DESC") == [(20,), (5,)]
+    assert counts_by_zone(topic) == [20, 5]
 
 
 @pytest.mark.slow
-@known_issue("passes-3: a pass that was left open gives its rule to messages that it never read")
-def test_a_topic_that_is_made_anew_after_an_upgrade_goes_by_the_new_zone(
-        old_cluster: Cluster, broker: ChangingBroker) -> None:
-    topic = subscribed(old_cluster, broker, "Asia/Dubai")
-    topic.await_commit(produce(topic, 10))
-    replace_programs(old_cluster)
-    eventually(lambda: "finalize the upgrade first" in refusal_of_new_zone(topic, "TABLE"))
-    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} DISABLE")
-    old_cluster.restart()  # No reader is left that knows how far it had read.
-    old_cluster.run("upgrade", "--finalize")
-    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
-    broker.delete(topic.table)
-    topic.make([])
-    produce(topic, 1, meter=100)
-    create(topic, "zone = 'Asia/Tokyo'")
-    eventually(lambda: topic.count() == 11)
-    with where_it_shows():
-        assert topic.node.sql(f"SELECT count(DISTINCT ts) FROM {topic.table}") == [(2,)]
-
-
-@pytest.mark.slow
-@known_issue("refresh-1: a subscription that is made anew before finalizing forgets its invalid messages")
-def test_a_refresh_finds_what_was_invalid_before_a_drop_and_an_upgrade(
-        old_cluster: Cluster, broker: ChangingBroker) -> None:
-    topic = subscribed(old_cluster, broker, "Asia/Dubai")
-    produce(topic, 1, volts=230)
-    topic.await_commit(produce(topic, 9))
-    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
-    create(topic, "readers = 1")
-    replace_programs(old_cluster)
-    old_cluster.run("upgrade", "--finalize")
-    topic.node.sql(f"ALTER TABLE {topic.table} ADD COLUMN volts int")
-    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} REFRESH PUBLICATION")
-    topic.await_commit(produce(topic, 1))
-    with where_it_shows():
-        eventually(lambda: topic.count() == 11, seconds=4)
-
-
-@pytest.mark.slow
+@pytest.mark.parametrize("anew", [False, True])
 def test_a_refresh_after_an_upgrade_and_a_change_saves_no_message_twice(
-        old_cluster: Cluster, broker: ChangingBroker) -> None:
+        old_cluster: Cluster, broker: ChangingBroker, anew: bool) -> None:
     topic = subscribed(old_cluster, broker, "Asia/Dubai")
     produce(topic, 1, volts=230)
     topic.await_commit(produce(topic, 9))
-    replace_programs(old_cluster)
-    old_cluster.run("upgrade", "--finalize")
+    if anew:
+        topic.unsubscribe()
+        create(topic, "readers = 1")
+    upgrade(old_cluster)
     topic.await_commit(produce(topic, 10))
     change_zone(topic)
     topic.node.sql(f"ALTER TABLE {topic.table} ADD COLUMN volts int")
-    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} REFRESH PUBLICATION")
+    topic.alter("REFRESH PUBLICATION")
     eventually(lambda: topic.node.sql(f"SELECT 1 FROM {topic.table} WHERE volts = 230"))
     topic.await_commit(produce(topic, 1))
     assert topic.count() == 21
+
+
+@pytest.mark.slow
+def test_finalizing_names_the_subscriptions_that_inferred_the_repeated_hour(
+        old_cluster: Cluster, broker: ChangingBroker) -> None:
+    inferring = subscribed(old_cluster, broker, "Europe/Berlin")
+    other = subscribed(old_cluster, broker, "Asia/Dubai")
+    for node in old_cluster.nodes:
+        node.program = None
+    old_cluster.restart()
+    old_cluster.await_health()
+    refusal = old_cluster.run("upgrade", "--finalize", check=False, input="")
+    said = refusal.stdout + refusal.stderr
+    assert refusal.returncode != 0 and inferring.table in said and other.table not in said

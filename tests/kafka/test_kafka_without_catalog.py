@@ -9,7 +9,6 @@ import pytest
 
 from harness.changing_broker import ChangingBroker
 from harness.cluster import Cluster, Node, eventually
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, reading
 
 
@@ -27,8 +26,7 @@ def table_apart_from_two_keepers(cluster: Cluster) -> tuple[Meters, list[Node]]:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("invalid", [["{"], pytest.param([], marks=known_issue(
-    "passes-1: a partition's first record waits for the catalog"))], ids=["invalid", "valid"])
+@pytest.mark.parametrize("invalid", [["{"], []], ids=["invalid", "valid"])
 def test_only_a_partition_with_its_first_invalid_message_waits(make_cluster: Callable[..., Cluster],
                                                                invalid: list[str]) -> None:
     cluster = make_cluster(6)
@@ -56,5 +54,4 @@ def test_only_a_partition_with_its_first_invalid_message_waits(make_cluster: Cal
         eventually(lambda: meters.count() == 3)
         assert meters.aside() == [("invalid",)] * len(invalid)
         eventually(lambda: sql("SELECT state, lag FROM millrace.subscriptions") == [("running", 0)])
-    with where_it_shows():
-        assert has_waited == bool(invalid)
+    assert has_waited == bool(invalid)

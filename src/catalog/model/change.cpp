@@ -125,6 +125,7 @@ void apply_change(State& state, AlterTable alter) {
   table.schema = std::move(alter.table.schema);
   table.rules = std::move(alter.table.rules);
   table.options = alter.table.options;
+  if (state.layout >= 8) check_new_zone(state, table);
   table.is_restoring &= alter.table.is_restoring;
   if (table.rollup && alter.table.rollup) table.rollup->retention = alter.table.rollup->retention;
   ++table.version;
@@ -308,11 +309,6 @@ void apply_change(State& state, const DropView& drop) {
   drop_dependents(state, id, "view " + drop.name, drop.cascade);
 }
 
-std::map<std::string, std::string> group_option(const SourceDef& source) {
-  const auto [begin, end] = source.options.equal_range(SourceDef::kGroup);
-  return {begin, end};
-}
-
 void apply_change(State& state, CreateSource create) {
   check_table(state, create.source.table);
   if (state.sources.contains(create.source.name)) {
@@ -321,15 +317,17 @@ void apply_change(State& state, CreateSource create) {
   // One that is restored starts afresh, but its table has the records that its rules have made.
   if (state.layout >= 7 && create.source.passes.empty())
     add_first_passes(create.source, *find(state.tables, create.source.table));
-  SourceDef source{.passes = std::move(create.source.passes), .rules = std::move(create.source.rules)};
-  if (const auto dropped = state.dropped_sources.extract(create.source.name);
-      dropped && dropped.mapped()->table == create.source.table &&
-      dropped.mapped()->options == group_option(create.source))
-    source = *dropped.mapped();
+  if (state.layout >= 8) check_rule_of_heir(state, create.source);
+  SourceDef source{.passes = std::move(create.source.passes),
+                   .rules = std::move(create.source.rules),
+                   .reading = std::move(create.source.reading)};
+  if (const auto dropped = forerunner_of(state, create.source)) source = *dropped;
+  state.dropped_sources.erase(create.source.name);
   source.id = state.next_id++;
   source.name = create.source.name;
   source.table = create.source.table;
   source.options = create.source.options;
+  begin_reading(state, source, create.terms);
   put(state.sources, std::move(source));
 }
 
@@ -345,13 +343,16 @@ void apply_change(State& state, const AlterSource& alter) {
   if (!found) throw Error(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", alter.name);
   SourceDef source = *found;
   for (const auto& [name, value] : alter.options) source.options[name] = value;
+  if (state.layout >= 8) check_new_options(state, *found, source);
+  if (is_enabled(source) && !is_enabled(*found)) begin_reading(state, source, alter.terms);
   if (alter.rewinds) keep_least(source.rewinds, std::exchange(source.first_invalid, {}));
   put(state.sources, std::move(source));
 }
 
 void apply_change(State& state, const NoteReading& note) {
   // Its readers close their passes after it has been dropped.
-  const bool is_dropped = !note.passes.empty() && !find(state.sources, note.source);
+  const bool is_dropped =
+      (!note.passes.empty() || !note.finished.empty()) && !find(state.sources, note.source);
   ByName<SourceDef>& sources = is_dropped ? state.dropped_sources : state.sources;
   const auto found = find(sources, note.source);
   if (!found) throw Error(sqlstate::kUndefinedObject, "the subscription has been dropped");
@@ -367,6 +368,10 @@ void apply_change(State& state, const NoteReading& note) {
       throw Error(sqlstate::kChangedMeanwhile, "another reader has read {}", feed);
   }
   for (const auto& [feed, passes] : note.passes) source.passes[feed] = passes;
+  for (const auto& [reader, reading] : note.finished) {
+    if (reading == source.reading.number && (is_dropped || !is_enabled(source)))
+      source.reading.unfinished.erase(reader);
+  }
   SourceDef::Rules rules = std::exchange(source.rules, {});
   rules.insert(note.rules.begin(), note.rules.end());
   for (const auto& [feed, passes] : source.passes) {
@@ -379,8 +384,12 @@ void apply_change(State& state, const DropSource& drop) {
   const auto found = state.sources.extract(drop.name);
   if (!found) throw Error(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", drop.name);
   SourceDef source = *found.mapped();
-  if (state.layout < 7 || (source.first_invalid.empty() && source.rewinds.empty() && source.passes.empty()))
+  if (!source.reading.unfinished.empty()) {
+    source.reading.rule = rule_of(source, *find(state.tables, source.table));
+  } else if (state.layout < 7 ||
+             (source.first_invalid.empty() && source.rewinds.empty() && source.passes.empty())) {
     return;
+  }
   source.options = group_option(source);
   source.bookmarked.clear();
   source.losses.clear();
@@ -704,7 +713,13 @@ void raise_layout(State& state, uint32_t layout) {
       put(state.sources, std::move(source));
     }
   }
+  const bool begins_readings = state.layout < 8 && layout >= 8;
   state.layout = std::max(state.layout, layout);
+  for (const auto& [name, def] : begins_readings ? state.sources : ByName<SourceDef>()) {
+    SourceDef source = *def;
+    begin_reading(state, source, {});
+    put(state.sources, std::move(source));
+  }
 }
 
 Result<State> changed(State state, const Change& change, uint32_t layout) {

@@ -113,6 +113,8 @@ struct DropView {
 
 struct CreateSource {
   SourceDef source;
+  Since<8> since_8;
+  SourceDef::Terms terms;  // For its reading.
 };
 
 struct DropSource {
@@ -123,6 +125,8 @@ struct AlterSource {
   std::string name;
   std::map<std::string, std::string> options;  // Those that change.
   bool rewinds = false;                        // To the first invalid message of each partition.
+  Since<8> since_8;
+  SourceDef::Terms terms;  // For the reading that it begins, if it enables the subscription.
 };
 
 // Creates it; or if it has an id, it is an edited copy of the current one, with its version untouched.
@@ -146,6 +150,9 @@ struct NoteReading {
   SourceDef::Passes passes;  // In place of those feeds' own, which must still be `passes_before`.
   SourceDef::Passes passes_before;
   SourceDef::Rules rules;
+  Since<8> since_8;
+  std::map<uint32_t, uint64_t>
+      finished;  // Readers, each with the number of the reading that it has finished.
 };
 
 // The first user gets kAdmin on everything, and the last with that right can neither lose it nor be dropped

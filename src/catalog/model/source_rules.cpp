@@ -1,20 +1,79 @@
 #include "catalog/model/source_rules.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "base/error.h"
 #include "format/parse.h"
+#include "format/readers/conventions.h"
 
 namespace millrace::catalog {
 namespace {
 
-// Its first passes can only end where the logs do, so a new rule would not get what has come meanwhile.
-bool is_disabled_since_upgrade(const SourceDef& source) {
-  const auto is_untouched = [](const auto& entry) {
-    return !entry.second.empty() && !entry.second.back().last && !entry.second.back().reader;
-  };
-  return source.options.contains("enabled") && !format::parse_boolean(source.options.at("enabled")) &&
-         !source.passes.empty() && std::ranges::all_of(source.passes, is_untouched);
+constexpr std::string_view kNotInThatState = "55000";
+constexpr uint32_t kReadersByDefault = 3;
+constexpr std::string_view kOtherWay =
+    "Or create it anew with another group.id, whose offsets you have set with Kafka's tools to where the new "
+    "options begin";
+
+// A feed is named subscription/topic/partition, and the end of a long topic gives way to "~" and a checksum.
+bool reads_topic_of(const SourceDef& source, std::string_view feed) {
+  if (!source.options.contains("topics")) return false;
+  const std::string_view own = feed.substr(0, feed.rfind('/')).substr(feed.find('/') + 1);
+  const std::vector<std::string> topics = absl::StrSplit(source.options.at("topics"), ',');
+  return std::ranges::any_of(topics, [&](std::string_view topic) {
+    return own.contains('~') ? topic.starts_with(own.substr(0, own.find('~'))) : topic == own;
+  });
+}
+
+// Those of `passes` that are open, in the topics that `source` reads.
+std::vector<SourceDef::Pass> open_passes(const SourceDef& source, const SourceDef::Passes& passes) {
+  std::vector<SourceDef::Pass> open;
+  for (const auto& [feed, own] : passes) {
+    if (!own.empty() && !own.back().last && reads_topic_of(source, feed)) open.push_back(own.back());
+  }
+  return open;
+}
+
+std::optional<std::string> take_zone(SourceDef::Rule& rule) {
+  for (const char* name : {"zone", kTableZone}) {
+    if (const auto zone = rule.extract(name)) return zone.mapped();
+  }
+  return std::nullopt;
+}
+
+// A first zone is no change, since a reader that lacks one waits at the first event time that needs it.
+bool is_change(SourceDef::Rule before, SourceDef::Rule after) {
+  const std::optional<std::string> old_zone = take_zone(before);
+  const std::optional<std::string> new_zone = take_zone(after);
+  return before != after || (old_zone && old_zone != new_zone);
+}
+
+void check_passes_are_closed(const SourceDef& source) {
+  if (is_enabled(source)) {
+    throw Error(kNotInThatState,
+                "subscription \"{0}\" is enabled, and how it reads its messages can change only at an exact "
+                "offset. Run ALTER SUBSCRIPTION {0} DISABLE first, and enable it afterwards",
+                source.name);
+  }
+  if (is_finishing(source)) {
+    throw Error(kNotInThatState,
+                "subscription \"{}\" has yet to finish the messages that it may have begun. Wait until "
+                "millrace.subscriptions shows it as disabled. {}",
+                source.name, kOtherWay);
+  }
+  if (open_passes(source, source.passes).empty()) return;
+  throw Error(kNotInThatState,
+              "subscription \"{}\" has not run since release 0.5.0, so it is not known which messages it has "
+              "saved. Enable it first, which reads its backlog by the present options. {}",
+              source.name, kOtherWay);
+}
+
+bool has_repeated_hours(const absl::TimeZone& zone) {
+  constexpr absl::CivilYear kRecent(2020);
+  absl::TimeZone::CivilTransition change;
+  return zone.NextTransition(absl::FromCivil(kRecent, zone), &change);
 }
 
 }  // namespace
@@ -38,24 +97,86 @@ void add_first_passes(SourceDef& source, const partition::TableDef& table) {
   }
 }
 
-void check_new_rule(const State& state, const SourceDef& source, SourceDef::Rule rule) {
-  if (state.layout >= 7 ? !is_disabled_since_upgrade(source) : source.bookmarked.empty()) return;
-  const SourceDef::Rule old = rule_of(source, *find(state.tables, source.table));
-  // Without a zone, it has saved nothing that needs one.
-  if (!old.contains("zone") && !old.contains(kTableZone)) {
-    rule.erase("zone");
-    rule.erase(kTableZone);
+bool is_enabled(const SourceDef& source) {
+  return !source.options.contains("enabled") || format::parse_boolean(source.options.at("enabled"));
+}
+
+uint32_t reader_count(const SourceDef& source, const partition::TableDef& table) {
+  const auto given = source.options.find("readers");
+  return std::min<size_t>(
+      given == source.options.end() ? kReadersByDefault : format::parse_integer(given->second),
+      table.partitions.size());
+}
+
+std::map<std::string, std::string> group_option(const SourceDef& source) {
+  const auto [begin, end] = source.options.equal_range(SourceDef::kGroup);
+  return {begin, end};
+}
+
+std::shared_ptr<const SourceDef> forerunner_of(const State& state, const SourceDef& created) {
+  const auto dropped = find(state.dropped_sources, created.name);
+  return dropped && dropped->table == created.table && dropped->options == group_option(created) ? dropped
+                                                                                                 : nullptr;
+}
+
+void begin_reading(const State& state, SourceDef& source, SourceDef::Terms terms) {
+  const bool is_unfinished = !source.reading.unfinished.empty();
+  if (state.layout < 8 || (!is_enabled(source) && !is_unfinished)) return;
+  if (is_unfinished) terms.clear();  // Every reader may then have had a predecessor.
+  source.reading = {.number = state.version};
+  for (uint32_t reader = 0; reader < reader_count(source, *find(state.tables, source.table)); ++reader)
+    source.reading.unfinished[reader] = terms[reader];
+}
+
+// A pass without a reader dates from 0.5.0, and reading its backlog is not what disabling has asked for.
+bool is_finishing(const SourceDef& source) {
+  const auto has_reader = [](const SourceDef::Pass& pass) { return pass.reader.has_value(); };
+  return !is_enabled(source) && (!source.reading.unfinished.empty() ||
+                                 std::ranges::any_of(open_passes(source, source.passes), has_reader));
+}
+
+void check_new_options(const State& state, const SourceDef& source, const SourceDef& altered) {
+  const partition::TablePtr table = find(state.tables, source.table);
+  if (is_change(rule_of(source, *table), rule_of(altered, *table)) ||
+      reader_count(source, *table) != reader_count(altered, *table))
+    check_passes_are_closed(source);
+}
+
+void check_new_zone(const State& state, const partition::TableDef& altered) {
+  for (const auto& [name, source] : state.sources) {
+    if (source->table == altered.id &&
+        is_change(rule_of(*source, *find(state.tables, altered.id)), rule_of(*source, altered)))
+      check_passes_are_closed(*source);
   }
-  if (rule == old) return;
-  if (state.layout >= 7) {
-    throw Error(sqlstate::kUnsupported,
-                "subscription \"{}\" has not run since the upgrade, so it is not known which messages it has "
-                "saved. Enable it first, which reads its backlog by the present options. Or drop it, set its "
-                "group's offsets with Kafka's tools to where the new options begin, and create it again",
-                source.name);
+}
+
+void check_rule_of_heir(const State& state, const SourceDef& created) {
+  const auto dropped = forerunner_of(state, created);
+  if (!dropped) return;
+  const SourceDef::Rule rule = rule_of(created, *find(state.tables, created.table));
+  const auto has_other_rule = [&](const SourceDef::Pass& pass) {
+    return is_change(dropped->rules.at(pass.rule), rule);
+  };
+  if ((dropped->reading.unfinished.empty() || !is_change(dropped->reading.rule, rule)) &&
+      std::ranges::none_of(open_passes(created, dropped->passes), has_other_rule))
+    return;
+  throw Error(kNotInThatState,
+              "subscription \"{}\" was dropped before it had finished the messages that it may have begun. "
+              "Create it with its former format, zone and transform, disable it, and then change them. {}",
+              created.name, kOtherWay);
+}
+
+std::vector<std::string> sources_that_inferred_passes(const State& state) {
+  std::vector<std::string> names;
+  for (const auto& [name, source] : state.sources) {
+    const SourceDef::Rule rule = rule_of(*source, *find(state.tables, source->table));
+    if (rule.contains("transform")) continue;
+    if (rule.contains("zone")
+            ? has_repeated_hours(format::parse_load_zone(rule.at("zone")))
+            : rule.contains(kTableZone) && has_repeated_hours(format::find_zone(rule.at(kTableZone))))
+      names.push_back(name);
   }
-  throw Error(sqlstate::kUnsupported,
-              "to change how a Kafka subscription reads its messages, finalize the upgrade first");
+  return names;
 }
 
 }  // namespace millrace::catalog

@@ -1,4 +1,6 @@
-// Which rule reads each offset of a Kafka subscription. See kafka/reader_passes.cpp.
+// Which rule reads each offset of a Kafka subscription. A rule changes only while the subscription is
+// disabled and every pass is closed, so no message is left that the old rule may or may not have saved. See
+// also kafka/reader_passes.cpp.
 #pragma once
 
 #include "catalog/model/state.h"
@@ -11,10 +13,27 @@ inline constexpr const char* kTableZone = "table_zone";
 SourceDef::Rule rule_of(const SourceDef& source, const partition::TableDef& table);
 uint32_t number_of(const SourceDef::Rule& rule);
 
+bool is_enabled(const SourceDef& source);
+uint32_t reader_count(const SourceDef& source, const partition::TableDef& table);
+// The option group.id, if it has that. A dropped subscription keeps no other.
+std::map<std::string, std::string> group_option(const SourceDef& source);
+// The dropped subscription whose offsets and passes a new one takes over. Null if there is none.
+std::shared_ptr<const SourceDef> forerunner_of(const State& state, const SourceDef& created);
+
 // Puts down to its present rule whatever it read when no passes were kept.
 void add_first_passes(SourceDef& source, const partition::TableDef& table);
+// Opens the next pass of every partition, if the subscription is enabled or has an unfinished reading.
+void begin_reading(const State& state, SourceDef& source, SourceDef::Terms terms);
+// Whether a reader has yet to close a pass of this subscription, which is disabled.
+bool is_finishing(const SourceDef& source);
 
-// Throws if its records could get other keys while no passes are kept yet.
-void check_new_rule(const State& state, const SourceDef& source, SourceDef::Rule rule);
+// These throw if a change would give a subscription another rule, or other readers, before its passes are
+// closed.
+void check_new_options(const State& state, const SourceDef& source, const SourceDef& altered);
+void check_new_zone(const State& state, const partition::TableDef& altered);
+void check_rule_of_heir(const State& state, const SourceDef& created);
+
+// The subscriptions to which 0.5.1 would give the pass of a repeated hour by the order of their messages.
+std::vector<std::string> sources_that_inferred_passes(const State& state);
 
 }  // namespace millrace::catalog

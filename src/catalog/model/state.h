@@ -152,6 +152,17 @@ struct SourceDef {
   using Passes = std::map<std::string, std::vector<Pass>>;  // By feed, and oldest first.
   using Rule = std::map<std::string, std::string>;
   using Rules = std::map<uint32_t, Rule>;
+  using Terms = std::map<uint32_t, uint64_t>;  // By reader: a term of the group whose leader runs it.
+
+  // It lasts from enabling the subscription until each reader has closed its passes. Meanwhile all offsets
+  // after the closed passes go by the present rule, whether or not an open pass says so.
+  struct Reading {
+    uint64_t number = 0;  // The version of the catalog that began it.
+    // The readers that have yet to finish. A leader had been elected in each one's term before it began, so
+    // the reader that runs in that term has had no predecessor. Zero if no such term is known.
+    Terms unfinished;
+    Rule rule;  // Only in a dropped subscription, which has no options to tell.
+  };
 
   uint32_t id = 0;
   std::string name;
@@ -167,6 +178,8 @@ struct SourceDef {
   Since<7> since_7;
   Passes passes;
   Rules rules;
+  Since<8> since_8;
+  Reading reading;
 };
 
 inline constexpr std::string_view kAsideSuffix = "_aside";

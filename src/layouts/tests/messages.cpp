@@ -28,6 +28,7 @@
 #include "publication/protocol.h"
 #include "query/command/activity_messages.h"
 #include "query/exec/core/messages.h"
+#include "query/source_messages.h"
 #include "query/system_view_messages.h"
 #include "server/remote.h"
 #include "window/export/compaction_messages.h"
@@ -57,7 +58,7 @@ void add_messages(Description& description) {
   description.add_messages<erasure::Purge, erasure::ForgetErased, erasure::PurgeLog, erasure::IsPurging,
                            erasure::VacuumIsDue, erasure::NoteErased, erasure::EndReaders>();
   description.add_messages<feed::RelayRows>();
-  description.add_messages<kafka::AskReader, kafka::ListSettingAside>();
+  description.add_messages<kafka::AskReader, kafka::ListSettingAside, query::ListReaderTerms>();
   description.add_messages<lsm::PauseMerges, lsm::ReadManifest, lsm::ManifestChanged, lsm::ReadComponent,
                            lsm::CheckComponent>();
   description.add_messages<node::Inspect, node::InspectSecret>();

@@ -353,10 +353,7 @@ Task<catalog::Step> altered(SessionState& session, const Environment& environmen
     }
   }
   check_defaults(table);
-  for (const auto& [name, source] : environment.catalog->sources) {
-    if (source->table == table.id)
-      check_new_rule(*environment.catalog, *source, catalog::rule_of(*source, table));
-  }
+  check_new_zone(*environment.catalog, table);
   catalog::AlterTable alter{table};
   alter.views_checked = co_await check_open_fields(session.engine, environment.catalog, before,
                                                    std::make_shared<TableDef>(std::move(table)));
