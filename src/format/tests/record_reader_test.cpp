@@ -528,7 +528,9 @@ TEST(RecordReader, ARecordIsLimitedInLength) {
 TEST(RecordReader, OnlyTheValuesOfARecordCountTowardsItsSize) {
   std::string escaped;
   for (size_t bytes = 0; bytes < kRecordBytesMax; ++bytes) escaped += "\\u0001";
-  const auto line = [&](std::string_view more) { return fmt::format(R"({{"meter_id":1,"note":"{}{}"}})", escaped, more); };
+  const auto line = [&](std::string_view more) {
+    return fmt::format(R"({{"meter_id":1,"note":"{}{}"}})", escaped, more);
+  };
   EXPECT_THAT(read(Syntax::kNdjson, line("")), testing::StartsWith("1:[1,"));
   EXPECT_EQ(read(Syntax::kNdjson, line("x")), "line 1: the record is longer than 1 MiB");
 }

@@ -79,7 +79,7 @@ struct Loaded {
 };
 
 Loaded load(std::string_view text, size_t piece_bytes = 200, bool truth_is_of_other = false,
- HourPass pass = HourPass::kInOrder) {
+            HourPass pass = HourPass::kInOrder) {
   static const absl::TimeZone kBerlin = find_zone("Europe/Berlin");
   RecordReader reader({.schema = {{"meter", {TypeId::kBigint}},
                                   {"ts", {TypeId::kTimestamp}},
@@ -151,12 +151,14 @@ TEST(RepeatedHour, WithoutAStatedPassEveryTimeInItIsRefusedAndNothingWaits) {
   const Loaded loaded = load(form.text(form.night()), 200, false, HourPass::kUnstated);
   EXPECT_EQ(std::tuple(loaded.refused, loaded.wrong), std::tuple(3 * 8, 0));
   EXPECT_EQ(loaded.before_the_end, form.night().size() - loaded.refused);
-  const Loaded other = load("meter,ts,truth,other\n1,2025-10-26 01:45,0,2025-10-26 02:00\n", 200, true, HourPass::kUnstated);
+  const Loaded other =
+      load("meter,ts,truth,other\n1,2025-10-26 01:45,0,2025-10-26 02:00\n", 200, true, HourPass::kUnstated);
   EXPECT_EQ(other.refused, 1);
 }
 
 TEST(RepeatedHour, AStatedPassPlacesEveryLocalTimeInItAndNoOther) {
-  for (const auto [pass, start] : {std::pair(HourPass::kFirst, kChange - kHour), {HourPass::kSecond, kChange}}) {
+  for (const auto [pass, start] :
+       {std::pair(HourPass::kFirst, kChange - kHour), {HourPass::kSecond, kChange}}) {
     std::string rows;
     for (const auto& [text, truth] : {std::pair("2025-10-26 01:59:59", kChange - kHour - 1),
                                       {"2025-10-26 02:00", start},
@@ -169,7 +171,10 @@ TEST(RepeatedHour, AStatedPassPlacesEveryLocalTimeInItAndNoOther) {
       rows += fmt::format("1,{0},{1},{0}\n", text, truth);
     for (const bool of_other : {false, true})
       EXPECT_EQ(load("meter,ts,truth,other\n" + rows, 200, of_other, pass).right, 8);
-    EXPECT_EQ(load("meter,ts,truth\n1,2025-03-30 02:30,0\n1,2025-03-30 01:30 Europe/London,0\n", 200, false, pass).refused, 2);
+    EXPECT_EQ(
+        load("meter,ts,truth\n1,2025-03-30 02:30,0\n1,2025-03-30 01:30 Europe/London,0\n", 200, false, pass)
+            .refused,
+        2);
   }
 }
 
