@@ -98,7 +98,8 @@ def test_an_export_loads_once_each_error_has_been_heeded(load: Load, meters: Met
 def test_copy_keeps_both_readings_of_an_hour_that_comes_twice(meters: Meters) -> None:
     with meters.node.connect() as connection:
         connection.execute("SET TIME ZONE 'Europe/Berlin'")
-        with connection.cursor().copy(f"COPY {meters.table} (ts, meter, kw) FROM STDIN CSV") as copy:
+        command = f"COPY {meters.table} (ts, meter, kw) FROM STDIN (FORMAT csv, repeated_hour in_order)"
+        with connection.cursor().copy(command) as copy:
             copy.write("".join(f"2026-10-25 {hour}:30,{meter},{kw}\n"
                                for kw, hour in enumerate((1, 2, 2)) for meter in (7, 8)))
     assert meters.count() == 6

@@ -1,7 +1,6 @@
 """Neither a meter's wrong clock nor a node's old catalog stops a live pipe."""
 
 import subprocess
-import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing
 

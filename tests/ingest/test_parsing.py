@@ -173,7 +173,8 @@ def test_a_time_that_names_its_zone_is_right_or_refused(shared_cluster: Cluster,
     times = [f"{hour:02}:{minute:02}:00" for hour in (1, 2, 2, 3) for minute in (0, 15, 30, 45)]
     rows = "".join(f"7,2025-10-26 {time} Europe/Berlin,{step}\n" for step, time in enumerate(times))
     spring = "8,2025-03-30 02:30:00 Europe/Berlin,0\n"
-    reply = meters.post("meter,ts,kw\n" + spring + rows, "text/csv", zone=zone, on_error="aside").json()
+    reply = meters.post("meter,ts,kw\n" + spring + rows, "text/csv", zone=zone, on_error="aside",
+                        repeated_hour="in_order").json()
     saved = 16 if zone == "Europe/Berlin" else 8
     assert [aside["reason"] for aside in reply["aside"]] == ["invalid"] * (17 - saved)
     assert meters.node.sql(f"""SELECT ts = timestamptz '2025-10-25 23:00Z' + kw::int * interval '15 minutes',
@@ -198,7 +199,7 @@ def test_a_start_is_placed_by_an_inclusive_end(shared_cluster: Cluster) -> None:
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN began timestamptz")
     rows = "".join(f"1,2025-10-26 0{hour}:{minute + 14}:59,2025-10-26 0{hour}:{minute:02}:00\n"
                    for hour in (0, 1, 2, 2, 3) for minute in (0, 15, 30, 45))
-    assert meters.post("meter,ts,began\n" + rows, "text/csv", zone="Europe/Berlin").status == 200
+    assert meters.post("meter,ts,began\n" + rows, "text/csv", **IN_ORDER).status == 200
     assert meters.node.sql(f"SELECT (ts - began)::text FROM {meters.table}") == [("00:14:59",)] * 20
 
 
@@ -308,7 +309,7 @@ def test_uploads_of_that_night_do_not_wait_for_one_another(make_cluster: Callabl
 
     def upload(first: int) -> int:
         with closing(http.client.HTTPConnection(meters.node.http_address, timeout=100)) as connection:
-            connection.request("POST", meters.path(zone="Europe/Berlin"), pieces(first))
+            connection.request("POST", meters.path(**IN_ORDER), pieces(first))
             return connection.getresponse().status
 
     with ThreadPoolExecutor(2) as pool:

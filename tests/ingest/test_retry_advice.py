@@ -49,7 +49,8 @@ class Sender:
         body = (f"[{','.join(lines)}]" if self.form == "json" else header + "".join(lines)).encode()
         kind = {"csv": "text/csv", "ndjson": "application/x-ndjson", "json": "application/json"}[self.form]
         response = self.meters.post(gzip.compress(body) if self.random.random() < 0.3 else body, kind,
-                                    zone=ZONE, on_error="aside", skip_lines=str(self.title.count("\n")))
+                                    zone=ZONE, repeated_hour="in_order", on_error="aside",
+                                    skip_lines=str(self.title.count("\n")))
         assert response.status in (200, 207, 503), response.body
         if listed := response.json().get("unacknowledged"):
             self.was_asked_for_some |= len(listed) < len(self.rows)

@@ -149,7 +149,7 @@ def load(cluster: Cluster, way: str, times: list[datetime], stated: str = "") ->
                 cluster.run("feed", topic.table, "--on-error", "aside", *flags, input=csv)
             elif way == "http":
                 parameters = {"on_error": "aside", "repeated_hour": stated}
-                eventually(lambda: topic.post(csv, "text/csv", **parameters).status == 200)
+                eventually(lambda: topic.post(csv, "text/csv", **parameters).status in (200, 207))
             elif way == "kafka":
                 broker.produce(topic.table, 0, (json.dumps({"meter": 1, "ts": t, "kw": k}) for t, k in rows))
                 topic.subscribe(stated and f", repeated_hour = '{stated}'")
