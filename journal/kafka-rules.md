@@ -55,6 +55,8 @@ That leaves one question. A reader that finds no stored pass can no longer concl
 
 Letting `ALTER` pause and resume the subscription by itself was weighed too. It would take three changes of the catalog, and a crash between them would leave ingest stopped. Instead `DISABLE` and `DROP` wait up to five seconds for the readers, so a script can go straight on.
 
+A node with an old catalog could still come to lead a reader's partition after that reader had finished, and read on by the old rule. So finishing raises [the table's epoch](schema-fence.md), and a reader's writes all name theirs. No cluster test stages that yet.
+
 Readers still store their passes when they can. 0.5.1's nodes need them during an upgrade, and they carry the witness. Finalizing begins a reading for each enabled subscription, without terms.
 
 The plan was to delete all closing at the log's end. It stays for an open pass of another rule than the subscription's, which arises in two ways. 0.5.1 may have changed the rule. Or a first zone was given, which needs no pause since the reader waits for it.

@@ -57,7 +57,8 @@ Reader::Reader(const Surroundings& surroundings, const catalog::SourceDef& sourc
       connection_(std::move(connection)),
       number_(number),
       confirm_place_(std::move(confirm_place)),
-      reading_(source.reading.number),
+      reading_(source.reading.unfinished.contains(number) ? std::optional(source.reading.number)
+                                                          : std::nullopt),
       is_first_(is_first),
       queue_bytes_allowed_(surroundings.queue_bytes) {
   if (settings_.is_enabled) {
@@ -519,6 +520,7 @@ Task<> Reader::write(const Load& load, TopicPartition partition, Decoded decoded
 
 Task<feed::Tally> Reader::send(const Load& load, TopicPartition partition, Decoded decoded,
                                feed::Purpose purpose) {
+  load.terms.authorise();
   feed::Request request = feeds_.begin(load.table, feed_of(partition), load.terms, purpose);
   if (!decoded.invalid.empty()) {
     status_.last_invalid = fmt::format("{}: {}", feed_of(partition), decoded.causes.back());

@@ -37,6 +37,7 @@ class Reader {
   // It saves nothing more than it has begun to, closes the passes that are saved whole, and commits. The
   // reader of a disabled subscription does that by itself, as soon as all are.
   void finish();
+  bool is_finishing() const { return gives_up_at_.has_value(); }
   bool has_finished() const {
     return gives_up_at_ && (finishing_.size() == 0 || runtime_.now() >= gives_up_at_);
   }
@@ -71,7 +72,7 @@ class Reader {
     bool is_known_log = false;             // Whether reading goes on from a committed landmark.
     std::optional<Goal> goal;              // Kept until it has been reached.
     std::optional<int64_t> lost_landmark;  // The offset of one that Kafka is known to have deleted.
-    bool has_gap = false;      // Kafka has deleted unread messages just before those that come next.
+    bool has_gap = false;      // Kafka may have deleted unread ones just before those that come next.
     int64_t fetch_offset = 0;  // librdkafka's, when it last seemed to have stalled.
   };
 
@@ -213,7 +214,7 @@ class Reader {
   std::function<Properties()> connection_;
   uint32_t number_;
   std::function<Task<Result<>>()> confirm_place_;
-  uint64_t reading_;  // Its number.
+  std::optional<uint64_t> reading_;  // The number of the one that it has to finish.
   bool is_first_;
   const size_t& queue_bytes_allowed_;
   size_t queue_bytes_ = 0;  // What that was when it connected.

@@ -206,8 +206,7 @@ Task<> Reader::note_lost_landmarks(Offsets expired) {
         "{} has deleted offset {}, the last that was read, and has grown; if the topic was made anew, "
         "its messages up to there are missing",
         feed_of(partition), *position.lost_landmark));
-    unnamed_losses_.insert(partition);
-    co_await name_losses();
+    position.has_gap = true;
   }
 }
 

@@ -295,7 +295,9 @@ Task<> Reader::close_passes() {
   if (!heir) heir = catalog::find(state->dropped_sources, subscription_);
   if (!heir || heir->table != table_ || !co_await confirm_place_()) co_return;
   catalog::NoteReading note{.source = heir->id, .rules = {{rule_number_, rule_}}};
-  if (may_close_all(*heir) && heir->reading.unfinished.contains(number_)) note.finished[number_] = reading_;
+  if (heir->reading.number == reading_ && heir->reading.unfinished.contains(number_) &&
+      may_close_all(*heir) && (!catalog::find(state->sources, heir->id) || !is_enabled(*heir)))
+    note.finished[number_] = *reading_;
   for (auto& [partition, reach] : reaches_) {
     const Passes before = passes_in(*heir, feed_of(partition));
     const bool is_own = is_open(before) ? before.back().rule == rule_number_

@@ -65,6 +65,14 @@ Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
   std::map<uint32_t, std::shared_ptr<const BoundRule>> readers;
   readers[rule_number_] = co_await bound(rule_, columns);
   load.terms = readers[rule_number_]->terms();
+  // A node that has missed the end of this reading learns of it when a partition refuses its old epoch.
+  load.terms.authorise = [&catalog = catalog_, name = subscription_, reading = reading_, number = number_] {
+    auto stored = catalog::find(catalog.state()->sources, name);
+    if (!stored) stored = catalog::find(catalog.state()->dropped_sources, name);
+    if (reading &&
+        !(stored && stored->reading.number == reading && stored->reading.unfinished.contains(number)))
+      throw Error(kStartAgain, "");
+  };
   if (const auto def = source()) load.terms.author = {{}, "subscription " + def->name};
   std::map<TopicPartition, Plan> plans;
   for (const auto& [partition, earlier] : passes) {

@@ -151,11 +151,15 @@ void Service::place_readers(Subscription& subscription) {
     const consensus::Term term = group != nullptr && group->leading() ? group->term() : 0;
     // In a new term, another node may have led meanwhile.
     if (std::exchange(subscription.terms[number], term) != term) subscription.readers.erase(number);
-    if (term == 0 || subscription.readers.contains(number) ||
-        (!subscription.settings.is_enabled && !has_to_finish(*stored, subscription.settings, number)))
+    const bool has_work =
+        subscription.settings.is_enabled || has_to_finish(*stored, subscription.settings, number);
+    if (const auto running = subscription.readers.find(number); running != subscription.readers.end()) {
+      if (!has_work && !running->second.is_finishing()) subscription.readers.erase(running);
       continue;
-    subscription.readers.try_emplace(number, surroundings_, *subscription.source, subscription.settings,
-                                     subscription.rule, connection, number, is_first(*stored, number, term),
+    }
+    if (term == 0 || !has_work) continue;
+    subscription.readers.try_emplace(number, surroundings_, *stored, subscription.settings, subscription.rule,
+                                     connection, number, is_first(*stored, number, term),
                                      [this, id, term] { return confirm_leading(groups_, id, term); });
   }
 }

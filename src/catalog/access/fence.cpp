@@ -177,6 +177,11 @@ void raise_epochs(const State& before, const Change& change, uint32_t layout, St
   for (const auto& [name, old] : before.tables) {
     if (old->colocate_with != 0 && !find(after.tables, old->id)) rights.insert(old->colocate_with);
   }
+  // A Kafka reader has finished, so none that has missed this may write by its rule.
+  if (const auto* note = std::get_if<NoteReading>(&change); note != nullptr && !note->finished.empty()) {
+    const auto source = find(after.sources, note->source);
+    rights.insert((source ? source : find(after.dropped_sources, note->source))->table);
+  }
   for (auto& [name, table] : after.tables) {
     const partition::TablePtr old = earlier_version(before, *table);
     if (!old) continue;
