@@ -53,7 +53,9 @@ That leaves one question. A reader that finds no stored pass can no longer concl
 | Take the log's end when it is disabled, not when it takes over | Leaders move often, so a subscription that lags could never be stopped quickly |
 | **The statement asks for the terms of the readers' groups, and stores them** | Chosen. No leader of an earlier term can write after that, so the reader of that term is the first |
 
-Letting `ALTER` pause and resume the subscription by itself was weighed too. It would take three changes of the catalog, and a crash between them would leave ingest stopped. Instead `DISABLE` and `DROP` wait up to five seconds for the readers, so a script can go straight on.
+The first version refused a change of an enabled subscription. But the manual has always shown one, so the statement now pauses it, waits up to ten seconds, and saves its change together with the resuming.
+A pause is marked in the catalog, and any node ends one after 30 s, so a crash leaves nothing disabled. That timer decides only when reading goes on, never by which rule.
+Storing the wanted change for the last reader to apply was weighed. It would need a second kind for a table's zone, and a statement that had failed could then take effect later.
 
 A node with an old catalog could still come to lead a reader's partition after that reader had finished, and read on by the old rule. So finishing raises [the table's epoch](schema-fence.md), and a reader's writes all name theirs. No cluster test stages that yet.
 
@@ -67,4 +69,4 @@ The passes of a subscription that has been disabled since 0.5.0 are not finished
 ## Cost
 
 A round trip for each load, two changes of the catalog for each reader and each change of a subscription, and one call to the readers' nodes when it is enabled. Messages of an earlier rule are decoded twice when they are read again.
-A change takes three statements. A reader that cannot reach its topic after a failover keeps the rule from changing, until it can or the subscription gets another group. Rules that were changed under 0.5.0 are not known.
+A change stops reading for a moment, and cannot be made in a transaction while the subscription is enabled. A reader that cannot reach its topic after a failover keeps the rule from changing, until it can or the subscription gets another group. Rules that were changed under 0.5.0 are not known.

@@ -5,6 +5,7 @@
 #include "kafka/system_view.h"
 #include "partition/clock/client.h"
 #include "partition/table/placement.h"
+#include "query/command/source_pause.h"
 #include "runtime/limits.h"
 
 namespace millrace::kafka {
@@ -63,6 +64,7 @@ Task<> Service::keep_placing() {
     uint64_t setting_aside = 0;
     for (auto& [id, subscription] : subscriptions_) {
       place_readers(subscription);
+      resume_if_abandoned(subscription);
       for (const auto& [number, reader] : subscription.readers) {
         messages += reader.status().lag.value_or(0);
         setting_aside += reader.status().sets_most_aside ? 1 : 0;
@@ -162,6 +164,13 @@ void Service::place_readers(Subscription& subscription) {
                                      connection, number, is_first(*stored, number, term),
                                      [this, id, term] { return confirm_leading(groups_, id, term); });
   }
+}
+
+// The statement that paused it may have died with its node.
+void Service::resume_if_abandoned(Subscription& subscription) {
+  if (!is_paused(*subscription.source) || subscription.resumes_at > runtime_.now()) return;
+  if (std::exchange(subscription.resumes_at, runtime_.now() + catalog::kPauseMax))
+    tasks_.spawn(query::resume(catalog_, subscription.source->name));
 }
 
 // Call once for each reader that starts. Without a reading, every reader opens a pass before it writes.

@@ -31,6 +31,7 @@ class Service {
     Rule rule;
     std::map<uint32_t, Reader> readers;         // Those on this node.
     std::map<uint32_t, consensus::Term> terms;  // In which they were started.
+    std::optional<Instant> resumes_at;          // If it is paused.
   };
 
   Task<> keep_placing();
@@ -39,6 +40,7 @@ class Service {
   consensus::GroupId group_of(partition::TableId table, uint32_t reader) const;
   void divide_memory();
   void place_readers(Subscription& subscription);
+  void resume_if_abandoned(Subscription& subscription);
   bool is_first(const catalog::SourceDef& source, uint32_t reader, consensus::Term term);
   Task<query::ListReaderTerms::Reply> list_terms(query::ListReaderTerms request) const;
   Task<> keep_closing_feeds(std::shared_ptr<const catalog::SourceDef> dropped);

@@ -285,10 +285,8 @@ def test_a_topic_that_is_set_aside_is_told_of_and_loaded_once_it_fits(shared_clu
     eventually(is_told_of)
     with pytest.raises(psycopg.Error, match='column named "meter"'):
         topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} SET (transform = 'SELECT 1 AS kw FROM message')")
-    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} DISABLE")
-    eventually(lambda: set(topic.readers("state")) == {("disabled",)})
-    for action in f"SET (transform = $${INTERVALS}$$)", "REFRESH PUBLICATION", "ENABLE":
-        topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} {action}")
+    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} SET (transform = $${INTERVALS}$$)")
+    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} REFRESH PUBLICATION")
     eventually(lambda: topic.count() == 2 and signs() == (False, False, 0))
 
 

@@ -49,12 +49,11 @@ def read_night(topic: ChangingTopic, per_message: int) -> list[str]:
     topic.make(log := [json.dumps(records[at:at + per_message]) for at in range(0, 16, per_message)])
     topic.await_commit(len(log))
     assert stored(topic) == CLEAR and topic.aside() == [("invalid",)] * 8
-    topic.disable()
     return log
 
 
 def refresh(topic: ChangingTopic, log: list[str], options: str) -> None:
-    topic.alter(f"SET ({options})", "REFRESH PUBLICATION", "ENABLE")
+    topic.alter(f"SET ({options})", "REFRESH PUBLICATION")
     log.append("[]")
     topic.await_commit(len(log))
 

@@ -3,6 +3,7 @@
 import json
 import random
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -52,11 +53,6 @@ def produce(topic: ChangingTopic, count: int, **more: object) -> None:
     log += [json.dumps({"meter": len(log) + n, "ts": at(0).removesuffix("Z"), **more}) for n in range(count)]
 
 
-def make_change(topic: ChangingTopic, change: str) -> None:
-    topic.disable()
-    run(topic, *CHANGES[change], "ALTER SUBSCRIPTION {table} ENABLE")
-
-
 def await_new_rule(topic: ChangingTopic) -> None:
     def has_changed() -> bool:
         produce(topic, 1)
@@ -77,7 +73,7 @@ def test_a_change_beside_a_live_topic_saves_no_message_twice(topic: ChangingTopi
     for saved in 10, 20, 30:
         produce(topic, 10)
         eventually(lambda: topic.count() == saved)
-    make_change(topic, change)
+    run(topic, *CHANGES[change])
     await_new_rule(topic)
     assert_each_is_saved_once(topic)
 
@@ -86,7 +82,7 @@ def change_after_an_invalid_message(topic: ChangingTopic, change: str) -> None:
     produce(topic, 1, volts=230)
     produce(topic, 9)
     topic.await_commit(10)
-    make_change(topic, change)
+    run(topic, *CHANGES[change])
     await_new_rule(topic)
 
 
@@ -113,7 +109,6 @@ def test_a_restore_after_a_change_saves_no_message_twice(shared_cluster: Cluster
 @pytest.mark.parametrize("anew", [True, False], ids=["made anew", "moved by hand"])
 def test_a_log_that_is_to_be_read_afresh_goes_by_the_present_rule(topic: ChangingTopic, anew: bool) -> None:
     change_after_an_invalid_message(topic, "transform")
-    topic.disable()
     topic.unsubscribe()
     if anew:
         topic.broker.delete(topic.table)
@@ -140,11 +135,10 @@ def test_what_was_read_during_an_upgrade_keeps_its_rule(make_cluster: Callable[.
             cluster.await_health()
             produce(topic, 10)
             assert_each_is_saved_once(topic)
-        make_change(topic, "zone")
+        run(topic, *CHANGES["zone"])
         await_new_rule(topic)
         assert topic.table not in cluster.run("upgrade", "--finalize", "--yes").stdout
-        topic.disable()
-        topic.alter("SET (readers = 2)", "ENABLE")
+        topic.alter("SET (readers = 2)")
         eventually(lambda: topic.readers("reader, state") == {(0, "running"), (1, "running")})
         produce(topic, 10)
         assert_each_is_saved_once(topic)
@@ -158,7 +152,6 @@ def test_a_change_after_a_lost_commit_saves_no_message_twice(topic: ChangingTopi
     topic.broker.keeps_offsets = False
     produce(topic, 10)
     eventually(lambda: topic.count() == 10)
-    topic.disable()
     topic.unsubscribe()
     topic.broker.keeps_offsets = True
     run(topic, CREATE % EARLIER)
@@ -182,7 +175,7 @@ def test_a_change_after_a_reader_has_died_with_its_commits_saves_no_message_twic
         topic.node = next(node for node in cluster.nodes if node is not dead)
         dead.kill()
         eventually(lambda: first_reader(cluster, topic) is not dead)
-        make_change(topic, "zone")
+        run(topic, *CHANGES["zone"])
         await_new_rule(topic)
         broker.keeps_offsets = True
         produce(topic, 1)
@@ -211,10 +204,44 @@ def test_a_new_column_gives_an_old_rule_no_message_that_a_later_one_has_saved(to
 
 @pytest.mark.parametrize("statement", [*(CHANGES[change][0] for change in ("zone", "transform", "table")),
                                        "ALTER SUBSCRIPTION {table} SET (readers = 2)"])
-def test_the_rule_of_an_enabled_subscription_does_not_change(topic: ChangingTopic, statement: str) -> None:
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="DISABLE first"):
-        run(topic, statement)
-    topic.alter("SET (idle_after = '1 minute')", "SET (zone = 'Asia/Dubai')")
+def test_the_rule_of_an_enabled_subscription_does_not_change_in_a_block(topic: ChangingTopic,
+                                                                        statement: str) -> None:
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="inside a transaction"):
+        run(topic, f"BEGIN; {statement}; COMMIT")
+    run(topic, "BEGIN; ALTER SUBSCRIPTION {table} SET (idle_after = '1 minute', zone = 'Asia/Dubai'); COMMIT")
+
+
+@pytest.mark.parametrize("change", ["zone", "table"])
+def test_what_comes_after_a_change_goes_by_the_new_rule(topic: ChangingTopic, change: str) -> None:
+    produce(topic, 10)
+    topic.await_commit(10)
+    with topic.node.connect() as session:  # As a driver sends it, with the extended protocol.
+        session.execute(CHANGES[change][0].format(table=topic.table).encode(), prepare=True)
+    produce(topic, 5)
+    topic.await_commit(15)
+    assert counts_by_rule(topic) == [10, 5]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("ending", ["timeout", "crash"])
+def test_a_change_that_does_not_end_leaves_the_subscription_enabled(cluster: Cluster, ending: str) -> None:
+    with closing(ChangingBroker()) as broker, ThreadPoolExecutor() as pool:
+        topic = subscribed(cluster, broker)
+        broker.open_from[0] = 10
+        produce(topic, 20)
+        topic.await_commit(10)
+        cluster.restart()  # The next reader cannot finish while that transaction is open.
+        eventually(lambda: topic.readers("state") == {("running",)})
+        change = pool.submit(run, topic, *CHANGES["zone"])
+        eventually(lambda: topic.readers("state") == {("stopping",)} or change.done())
+        if ending == "crash":
+            topic.node.kill()
+            topic.node = cluster[1]
+        assert isinstance(change.exception(), psycopg.Error)
+        eventually(lambda: topic.readers("state") == {("running",)}, 120)
+        broker.open_from.clear()
+        topic.await_commit(20)
+        assert counts_by_rule(topic) == [20]
 
 
 def test_a_change_does_not_commit_once_the_subscription_has_been_enabled(topic: ChangingTopic) -> None:
@@ -241,6 +268,7 @@ def test_a_first_reader_is_disabled_without_reading_its_backlog(cluster: Cluster
                    or readers_started(cluster) > started + 1)
 
 
+@pytest.mark.slow
 def test_a_successor_finishes_under_the_old_rule_before_that_can_change(cluster: Cluster) -> None:
     with closing(ChangingBroker()) as broker:
         topic = subscribed(cluster, broker)
@@ -249,8 +277,6 @@ def test_a_successor_finishes_under_the_old_rule_before_that_can_change(cluster:
         eventually(lambda: topic.count() == 10)
         log, broker.missing_as = broker.topics.pop(topic.table), DENIED
         cluster.restart()
-        topic.alter("DISABLE")
-        assert topic.readers("state") != {("disabled",)}
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="has yet to finish"):
             run(topic, *CHANGES["zone"])
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="dropped before it had"):
@@ -261,7 +287,7 @@ def test_a_successor_finishes_under_the_old_rule_before_that_can_change(cluster:
         eventually(lambda: topic.readers("state") == {("disabled",)})
         assert topic.count() == 11
         produce(topic, 5)
-        make_change(topic, "zone")
+        run(topic, *CHANGES["zone"], "ALTER SUBSCRIPTION {table} ENABLE")
         topic.await_commit(16)
         assert counts_by_rule(topic) == [11, 5]
 

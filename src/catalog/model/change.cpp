@@ -342,7 +342,7 @@ void apply_change(State& state, const AlterSource& alter) {
   const auto found = find(state.sources, alter.name);
   if (!found) throw Error(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", alter.name);
   SourceDef source = *found;
-  for (const auto& [name, value] : alter.options) source.options[name] = value;
+  set_options(state, source, alter.options);
   if (state.layout >= 8) check_new_options(state, *found, source);
   if (is_enabled(source) && !is_enabled(*found)) begin_reading(state, source, alter.terms);
   if (alter.rewinds) keep_least(source.rewinds, std::exchange(source.first_invalid, {}));

@@ -53,14 +53,14 @@ bool is_change(SourceDef::Rule before, SourceDef::Rule after) {
 void check_passes_are_closed(const SourceDef& source) {
   if (is_enabled(source)) {
     throw Error(kNotInThatState,
-                "subscription \"{0}\" is enabled, and how it reads its messages can change only at an exact "
-                "offset. Run ALTER SUBSCRIPTION {0} DISABLE first, and enable it afterwards",
+                "subscription \"{0}\" is enabled, so how it reads its messages cannot change inside a "
+                "transaction. Run the statement alone, or ALTER SUBSCRIPTION {0} DISABLE first",
                 source.name);
   }
   if (is_finishing(source)) {
     throw Error(kNotInThatState,
-                "subscription \"{}\" has yet to finish the messages that it may have begun. Wait until "
-                "millrace.subscriptions shows it as disabled. {}",
+                "subscription \"{}\" has yet to finish the messages that it may have begun. Disable it, and "
+                "wait until millrace.subscriptions shows it as disabled. {}",
                 source.name, kOtherWay);
   }
   if (open_passes(source, source.passes).empty()) return;
@@ -135,19 +135,52 @@ bool is_finishing(const SourceDef& source) {
                                  std::ranges::any_of(open_passes(source, source.passes), has_reader));
 }
 
-void check_new_options(const State& state, const SourceDef& source, const SourceDef& altered) {
-  const partition::TablePtr table = find(state.tables, source.table);
-  if (is_change(rule_of(source, *table), rule_of(altered, *table)) ||
-      reader_count(source, *table) != reader_count(altered, *table))
-    check_passes_are_closed(source);
+bool is_paused(const SourceDef& source) {
+  return source.options.contains(kPaused) && source.options.at(kPaused) == "true";
 }
 
-void check_new_zone(const State& state, const partition::TableDef& altered) {
+AlterSource pausing(const std::string& name) { return {name, {{"enabled", "false"}, {kPaused, "true"}}}; }
+AlterSource resuming(const std::string& name) { return {name, {{"enabled", "true"}, {kPaused, "false"}}}; }
+
+// Before layout 8 they are stored as they come, as 0.5.1's nodes do.
+void set_options(const State& state, SourceDef& source, std::map<std::string, std::string> options) {
+  if (state.layout >= 8 && options.contains("enabled")) {
+    const auto pause = options.extract(kPaused);
+    const bool pauses = pause && pause.mapped() == "true";
+    if (pause && !(pauses ? is_enabled(source) : is_paused(source))) {
+      options.erase("enabled");
+    } else if (pauses) {
+      options[kPaused] = "true";
+    } else {
+      source.options.erase(kPaused);
+    }
+  }
+  for (const auto& [name, value] : options) source.options[name] = value;
+}
+
+bool changes_reading(const State& state, const SourceDef& source, const SourceDef& altered) {
+  const partition::TablePtr table = find(state.tables, source.table);
+  return is_change(rule_of(source, *table), rule_of(altered, *table)) ||
+         reader_count(source, *table) != reader_count(altered, *table);
+}
+
+std::vector<std::string> sources_changed_by(const State& state, const partition::TableDef& altered) {
+  std::vector<std::string> names;
   for (const auto& [name, source] : state.sources) {
     if (source->table == altered.id &&
         is_change(rule_of(*source, *find(state.tables, altered.id)), rule_of(*source, altered)))
-      check_passes_are_closed(*source);
+      names.push_back(name);
   }
+  return names;
+}
+
+void check_new_options(const State& state, const SourceDef& source, const SourceDef& altered) {
+  if (changes_reading(state, source, altered)) check_passes_are_closed(source);
+}
+
+void check_new_zone(const State& state, const partition::TableDef& altered) {
+  for (const std::string& name : sources_changed_by(state, altered))
+    check_passes_are_closed(*state.sources.at(name));
 }
 
 void check_rule_of_heir(const State& state, const SourceDef& created) {

@@ -3,7 +3,7 @@
 // also kafka/reader_passes.cpp.
 #pragma once
 
-#include "catalog/model/state.h"
+#include "catalog/model/change.h"
 
 namespace millrace::catalog {
 
@@ -26,6 +26,21 @@ void add_first_passes(SourceDef& source, const partition::TableDef& table);
 void begin_reading(const State& state, SourceDef& source, SourceDef::Terms terms);
 // Whether a reader has yet to close a pass of this subscription, which is disabled.
 bool is_finishing(const SourceDef& source);
+
+// A statement that changes an enabled subscription pauses it first, which is to disable it with this option
+// set to "true". Any node resumes one that has been paused for kPauseMax, since the statement's may have
+// died.
+inline constexpr const char* kPaused = "paused";
+inline constexpr Duration kPauseMax = 30s;
+bool is_paused(const SourceDef& source);
+AlterSource pausing(const std::string& name);
+AlterSource resuming(const std::string& name);
+// Neither of those two overrides a user's ENABLE or DISABLE that has come in between.
+void set_options(const State& state, SourceDef& source, std::map<std::string, std::string> options);
+
+// Whether a change gives a subscription another rule or other readers, and so needs its passes closed.
+bool changes_reading(const State& state, const SourceDef& source, const SourceDef& altered);
+std::vector<std::string> sources_changed_by(const State& state, const partition::TableDef& altered);
 
 // These throw if a change would give a subscription another rule, or other readers, before its passes are
 // closed.

@@ -25,7 +25,9 @@ class ReadingTest : public testing::Test {
     return {.name = "meters", .table = 1, .options = {{"topics", "north"}, {"zone", zone}}};
   }
 
-  bool apply(const Change& change) {
+  bool apply(const Step& step) { return replay(Together{{step}}); }
+
+  bool replay(const Change& change) {
     Result<State> after = replayed(state_, to_stored(change));
     if (after) state_ = std::move(*after);
     return after.has_value();
@@ -36,7 +38,7 @@ class ReadingTest : public testing::Test {
   }
 
   void finish(uint32_t reader, uint64_t reading) {
-    EXPECT_TRUE(apply(NoteReading{.source = 2, .finished = {{reader, reading}}}));
+    EXPECT_TRUE(replay(NoteReading{.source = 2, .finished = {{reader, reading}}}));
   }
 
   SourceDef::Reading reading() const { return state_.sources.at("meters")->reading; }
@@ -60,6 +62,15 @@ TEST_F(ReadingTest, ADelayedNoteFinishesNoLaterReadingAndNoReaderOfThatIsTheFirs
   for (const char* enabled : {"false", "true", "false"}) EXPECT_TRUE(set("enabled", enabled));
   finish(0, earlier);
   EXPECT_THAT(reading().unfinished, ElementsAre(Pair(0, 0), Pair(1, 0)));
+}
+
+TEST_F(ReadingTest, TheEndOfAPauseDoesNotUndoAUsersDisabling) {
+  const auto is_running = [&] { return is_enabled(*state_.sources.at("meters")); };
+  EXPECT_TRUE(apply(pausing("meters")) && !is_running());
+  EXPECT_TRUE(apply(resuming("meters")) && is_running());
+  EXPECT_TRUE(apply(pausing("meters")) && set("enabled", "false"));
+  EXPECT_TRUE(apply(resuming("meters")) && !is_running());
+  EXPECT_TRUE(apply(pausing("meters")) && apply(resuming("meters")) && !is_running());
 }
 
 TEST_F(ReadingTest, AnHeirKeepsTheRuleOfAnUnfinishedReading) {

@@ -3,55 +3,18 @@
 #include <fmt/ranges.h>
 #include <re2/re2.h>
 
-#include "base/finalized.h"
 #include "catalog/model/renaming.h"
 #include "catalog/model/source_rules.h"
 #include "query/command/command.h"
+#include "query/command/source_pause.h"
 #include "query/parse/errors.h"
-#include "query/source_messages.h"
 
 namespace millrace::query {
 namespace {
 
-Task<> ask_for_terms(Rpc& rpc, Address node, ListReaderTerms request, catalog::SourceDef::Terms& terms) {
-  constexpr Duration kPatience = 1s;
-  const Result<ListReaderTerms::Reply> reply = co_await rpc.call(node, request, kPatience);
-  for (const auto& [reader, term] : reply.value_or(ListReaderTerms::Reply()))
-    terms[reader] = std::max(terms[reader], term);
-}
-
-// For a subscription that is about to be enabled. A reader whose term is missing can only be slower to
-// finish.
-Task<catalog::SourceDef::Terms> reader_terms(Engine& engine, catalog::SourceDef source,
-                                             partition::TablePtr table) {
-  catalog::SourceDef::Terms terms;
-  if (!engine.check_source || !is_finalized() || !is_enabled(source)) co_return terms;
-  const ListReaderTerms request{table->id, reader_count(source, *table)};
-  std::set<Address> nodes;
-  for (uint32_t reader = 0; reader < request.readers; ++reader)
-    nodes.insert(table->replicas(reader).begin(), table->replicas(reader).end());
-  // A table that has just been made may have no leaders yet.
-  for (const Instant deadline = engine.runtime().now() + 2s;; co_await sleep(engine.runtime(), 50ms)) {
-    std::vector<Task<>> calls;
-    calls.reserve(nodes.size());
-    for (const Address& node : nodes) calls.push_back(ask_for_terms(engine.rpc, node, request, terms));
-    co_await when_all(engine.runtime(), std::move(calls));
-    if (terms.size() == request.readers || engine.runtime().now() >= deadline) co_return terms;
-  }
-}
-
-// Gives the readers of a subscription that has been disabled or dropped a few seconds to close their passes,
-// so that the next statement can change its rule.
-Task<> await_readers(SessionState& session, std::string name) {
-  catalog::Service& catalog = session.engine.catalog;
-  const auto is_done = [&] {
-    if (const auto source = catalog::find(catalog.state()->sources, name)) return !is_finishing(*source);
-    const auto dropped = catalog::find(catalog.state()->dropped_sources, name);
-    return !dropped || dropped->reading.unfinished.empty();
-  };
-  const Instant deadline = session.engine.runtime().now() + 5s;
-  while (session.engine.check_source && !is_done() && session.engine.runtime().now() < deadline)
-    co_await catalog.changes().wait_for(100ms);
+catalog::SourceDef with_options(catalog::SourceDef source, const catalog::AlterSource& change) {
+  for (const auto& [name, value] : change.options) source.options[name] = value;
+  return source;
 }
 
 std::string kind_name(PgQuery__ObjectType kind) {
@@ -177,6 +140,10 @@ Task<std::string> create_source(SessionState& session, Binder& binder, const Sta
     source.options["topics"] = fmt::format("{}", fmt::join(names, ","));
   }
   if (session.engine.check_source) session.engine.check_source(source, *binder.environment.catalog);
+  if (forerunner_of(*binder.environment.catalog, source)) {
+    SourcePause pause(session, binder.environment);
+    co_await pause.begin({source.name});
+  }
   check_rule_of_heir(*binder.environment.catalog, source);
   catalog::CreateSource change{source};
   change.terms = co_await reader_terms(session.engine, source,
@@ -206,29 +173,33 @@ Task<std::string> alter_source(SessionState& session, Binder& binder,
     }
     change.options[name] = value.value_or("true");
   }
-  const auto source = catalog::find(binder.environment.catalog->sources, change.name);
-  if (source && session.engine.check_source) {
-    catalog::SourceDef altered = *source;
-    for (const auto& [name, value] : change.options) altered.options[name] = value;
-    const catalog::State& state = *binder.environment.catalog;
-    session.engine.check_source(altered, state);
-    check_new_options(state, *source, altered);
+  SourcePause pause(session, binder.environment);
+  if (const auto before = catalog::find(binder.environment.catalog->sources, change.name);
+      before && session.engine.check_source) {
+    catalog::SourceDef altered = with_options(*before, change);
+    session.engine.check_source(altered, *binder.environment.catalog);
+    if (changes_reading(*binder.environment.catalog, *before, altered)) co_await pause.begin({change.name});
+  }
+  for (const catalog::AlterSource& resuming : co_await pause.resuming())
+    change.options.insert(resuming.options.begin(), resuming.options.end());
+  const std::shared_ptr<const catalog::State> state = binder.environment.catalog;
+  if (const auto source = catalog::find(state->sources, change.name)) {
+    const catalog::SourceDef altered = with_options(*source, change);
+    check_new_options(*state, *source, altered);
     if (!is_enabled(*source))
       change.terms =
-          co_await reader_terms(session.engine, altered, catalog::find(state.tables, source->table));
+          co_await reader_terms(session.engine, altered, catalog::find(state->tables, source->table));
   }
   co_await change_catalog(session, binder.environment, {std::move(change)});
-  if (source && is_enabled(*source)) co_await await_readers(session, source->name);
+  pause.end();
   co_return "ALTER SUBSCRIPTION";
 }
 
 Task<std::string> drop_source(SessionState& session, Binder& binder,
                               const PgQuery__DropSubscriptionStmt& drop) {
   binder.environment.require(Right::kAdmin);
-  const bool exists = binder.environment.catalog->sources.contains(drop.subname);
   co_await change_catalog(session, binder.environment, {catalog::DropSource{drop.subname}},
                           drop.missing_ok ? sqlstate::kUndefinedObject : "");
-  if (exists) co_await await_readers(session, drop.subname);
   co_return "DROP SUBSCRIPTION";
 }
 

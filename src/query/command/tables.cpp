@@ -13,6 +13,7 @@
 #include "query/command/open_fields.h"
 #include "query/command/reference_table.h"
 #include "query/command/retention.h"
+#include "query/command/source_pause.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -353,7 +354,6 @@ Task<catalog::Step> altered(SessionState& session, const Environment& environmen
     }
   }
   check_defaults(table);
-  check_new_zone(*environment.catalog, table);
   catalog::AlterTable alter{table};
   alter.views_checked = co_await check_open_fields(session.engine, environment.catalog, before,
                                                    std::make_shared<TableDef>(std::move(table)));
@@ -436,7 +436,14 @@ Task<std::string> alter_table(SessionState& session, Binder& binder, const State
     const partition::TablePtr table = stream_table(*environment.catalog, name);
     environment.require(Right::kAdmin, table->id, name);
     catalog::Step step = co_await altered(session, environment, table, statement);
-    co_await change_catalog(session, environment, {std::move(step)});
+    const TableDef after = std::get<catalog::AlterTable>(step).table;
+    SourcePause pause(session, binder.environment);
+    co_await pause.begin(catalog::sources_changed_by(*environment.catalog, after));
+    check_new_zone(*environment.catalog, after);
+    std::vector<catalog::Step> steps{std::move(step)};
+    std::ranges::move(co_await pause.resuming(), std::back_inserter(steps));
+    co_await change_catalog(session, environment, std::move(steps));
+    pause.end();
   }
   co_return "ALTER TABLE";
 }
