@@ -10,12 +10,23 @@ void hide_destinations(State& state) {
   }
 }
 
+// `millrace upgrade --finalize` needs to know each subscription's zone, and whether it has a transform.
+void show_zones_of_sources(const State& state, State& shown) {
+  for (const auto& [name, source] : state.sources) {
+    SourceDef outline{source->id, name, source->table};
+    if (source->options.contains("zone")) outline.options["zone"] = source->options.at("zone");
+    if (source->options.contains("transform")) outline.options["transform"] = "";
+    put(shown.sources, std::move(outline));
+  }
+}
+
 }  // namespace
 
 State visible_to(const std::string& user, const State& state) {
   State shown = state;
   shown.users.clear();
   shown.sources.clear();
+  if (user.empty() || state.allows(user, Right::kAdmin)) show_zones_of_sources(state, shown);
   shown.dropped_sources.clear();
   hide_destinations(shown);
   shown.reference_tables.clear();
