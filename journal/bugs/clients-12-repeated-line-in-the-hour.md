@@ -29,4 +29,6 @@ reader. So is a lone 03:00 that is the end of an interval.
 **Cost.** A live pipe in local time is up to two hours late once a year, and finals wait for it. A series in the hour takes 48 bytes where it took 24, but only until its stretch
 of input is settled. A series with one pass, which was stored as the first, is refused unless others place it.
 
+Since then, [the pass must be stated](../stated-passes.md), and a live pipe waits for nothing.
+
 **Tests.** `src/format/tests/repeated_hour_test.cpp`; `test_a_night_of_many_meters_loads_whole` and `test_a_pipe_is_waited_for_while_it_is_in_the_repeated_hour` in `tests/ingest/test_parsing.py`.

@@ -7,3 +7,4 @@
   Kafka's rule, to end it at once, would refuse a schedule for that night that is piped in order. Without the clock, a meter's backlog would cut the real night in two.
 - **Cost.** The rule goes by the clock of the machine that runs the command. The wait still lasts until the pipe's next row.
 - **Test.** `tests/ingest/test_live_pipes.py`, seen to fail without the fix.
+- **Since then.** [The pass must be stated](../stated-passes.md), so nothing waits for that hour. That replaced this fix and its tests.

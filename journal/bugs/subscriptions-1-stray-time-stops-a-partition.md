@@ -6,3 +6,4 @@
 - **Fix.** A run ends at once if the change of the clocks that it waits for is over two hours ahead.
 - **Cost.** Local times of a future night may be invalid even if they come in order.
 - **Test.** test_a_time_in_a_repeated_hour_to_come_holds_up_nothing.
+- **Since then.** [The pass must be stated](../stated-passes.md), so nothing waits for that hour. That replaced this fix and its tests.

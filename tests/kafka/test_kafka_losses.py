@@ -171,7 +171,7 @@ def test_the_finals_that_may_lack_deleted_messages_name_their_feed(topic: Changi
             WHERE window_status = 'final' AND window_start = '{at(second)}'"""))[0][0]
 
     assert [missing(second) for second in (90, 180)] == [f"{topic.table}/{topic.table}/0"] * 2
-    assert not missing(20) and (not missing(300) or way == "made anew")
+    assert not missing(20) and (not missing(230) or way == "made anew")
 
 
 def test_retention_of_what_was_read_is_no_loss(topic: ChangingTopic) -> None:

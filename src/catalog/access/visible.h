@@ -6,7 +6,8 @@
 namespace millrace::catalog {
 
 // The nodes, the stream tables and the views. Of a view that `user` may not read, only the name and the ids
-// are left. No user stands for a node, or for a client of a cluster without users.
+// are left. No user stands for a node, or for a client of a cluster without users. Those and
+// administrators also see the names and zones of the subscriptions.
 State visible_to(const std::string& user, const State& state);
 
 // All but the authority's salt. A subscription that holds unencrypted passwords is left with no options at

@@ -254,7 +254,7 @@ TEST(RecordReader, RecordsThatRanTogetherAreNotSetAsideAsOne) {
                              "1,\"1,a\n2,2,b\n3,3\",c\n", "1,\"1,a\n2,2,b\"\n"}) {
       EXPECT_THAT(rows(text), testing::MatchesRegex("line 2.*cannot be set aside.*")) << text;
     }
-    EXPECT_THAT(rows("1,1,\"" + std::string(2 << 20, '\r')), HasSubstr("closing quote"));
+    EXPECT_THAT(rows("1,1,\"" + std::string(2 * kRecordTextBytesMax, '\r')), HasSubstr("closing quote"));
     EXPECT_EQ(rows("1,x,\"a\nb\"\n2,2,b\n3,3,\"c\n"), "1!1,x,\"a\nb\" 2:[2,2.000,\"b\"] 3!3,3,\"c\n");
   }
   for (const std::string_view input :
@@ -347,7 +347,7 @@ std::string in_utc(std::string_view zone, std::string_view day, std::string_view
     input += fmt::format("{},{} {}:{},{}\n", rows[at], day, rows.substr(at + 1, 2), rows.substr(at + 3, 2),
                          rows[at] < 'a' ? 0 : at);
   }
-  const std::string result = read(told({{"zone", zone}}), input);
+  const std::string result = read(told({{"zone", zone}, {"repeated_hour", "in_order"}}), input);
   return std::regex_replace(result, std::regex(R"re(\d+:\["(.)","[\d-]+T(..):(..):00Z",\d+\])re"), "$1$2$3");
 }
 
