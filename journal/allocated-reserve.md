@@ -26,6 +26,14 @@ With `FALLOC_FL_KEEP_SIZE` nothing is written, a replay reads no zeros, and a fi
 - **Freeing room** needs flushes, manifests and saved states, which are new files of any size, and cannot be written in place. So 64 MiB are held in 32 pieces, and a write that gets `ENOSPC` deletes one and tries again. It then allocates what is left of the piece again, and the log allocates 1 MiB ahead.
   The first version did not take the rest back. On a small ext4 beside a program that took all free room every 50 ms, each small write then cost a whole piece, and a node had none left within seconds. Starts and audit rows, which are written in place, went on.
 
+| another program, on 520 MiB of ext4 | `DROP`, its row, and a start | windows are saved, and records expire |
+|---|---|---|
+| Fills the disk once | Yes | Yes |
+| Then goes on appending 64 KiB every 100 ms | Yes | Yes, with 31 pieces or more left |
+| Allocates all that is free every 50 ms | Yes | No. The pieces were gone within a minute or so |
+
+The last probably waits for the same commit of the journal as the node, and so often gets a piece first. It would also take whatever retention freed. After each run, 0.5.1 opened the directories and read the row.
+
 `free_bytes()` stays what `df` says, so every other threshold is as it was, and merges, spills and copies keep off the pieces.
 
 ## Savers

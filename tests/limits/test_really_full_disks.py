@@ -44,6 +44,7 @@ def test_nodes_start_and_a_drop_has_its_row_across_crashes(small: Small) -> None
 
     for disk in disks:
         disk.empty()
+    for disk in disks:
         await_reserve(disk.data)
     kept.save(reading(2, 1))
 
