@@ -1,5 +1,6 @@
 #include "cluster_sim/eraser.h"
 
+#include "cluster_sim/old_cursor.h"
 #include "cluster_sim/statements.h"
 
 namespace millrace::simulation {
@@ -64,7 +65,10 @@ Task<> Eraser::erase(size_t at) {
   ++stage_.counters["erasures_refused"];
 }
 
-Task<> Eraser::vacuum(size_t at) { co_await attempt_sql(stage_, at, "VACUUM readings"); }
+Task<> Eraser::vacuum(size_t at) {
+  if (stage_.random.chance(0.5)) co_return co_await vacuum_under_cursor(stage_, at);
+  co_await attempt_sql(stage_, at, "VACUUM readings");
+}
 
 Task<> Eraser::read_aside(size_t at) {
   const Moment began = stage_.model.now();

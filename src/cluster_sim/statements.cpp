@@ -28,6 +28,10 @@ std::string edit_statement(const TableSpec& table, const Key& key, int32_t versi
 
 Task<Answer> run_sql(node::Node& node, std::string sql) {
   query::Session session(node.queries, "admin");
+  co_return co_await run_sql(session, std::move(sql));
+}
+
+Task<Answer> run_sql(query::Session& session, std::string sql) {
   const auto execution = co_await session.execute(query::Statement::parse(sql).front());
   Answer answer;
   if (execution->kind() == query::Execution::Kind::kRows) {

@@ -20,6 +20,7 @@ std::string edit_statement(const TableSpec& table, const Key& key, int32_t versi
 
 // Throws as it fails.
 Task<Answer> run_sql(node::Node& node, std::string sql);
+Task<Answer> run_sql(query::Session& session, std::string sql);
 // Empty if it failed. That fails the run too, unless faults excuse it. The caller judges the code `refusal`.
 Task<std::optional<Answer>> attempt_sql(Stage& stage, size_t at, std::string sql,
                                         std::string_view refusal = "");
