@@ -30,3 +30,11 @@ A row with too few or too many fields keeps no key. Its first field may parse an
 ## Small dimensions
 
 The eraser already served colocated dimensions, so a small one needed only to mark the erased times as a change, as `DELETE` does. Its values also lie in the panes and the replaced saved rows of the tables that join it, so its `VACUUM` includes theirs.
+
+## `VACUUM` with many roll-ups
+
+A stress test had seen 9 s with 15 roll-ups, and no end after 50 s with 150. On three nodes with 300 records it took 4, 6, 11 and 22 s with 1, 15, 50 and 150 roll-ups.
+So it ends, and grows in proportion. The machine was busy with other work, and each figure is of one run.
+
+The first guess was that the time is all waiting, since it is about 2 s for each 16 roll-ups, which is how many a `VACUUM` waits for at once. [Telling all savers first](patches/tell-all-savers-first.patch) gave 42 and 45 s with 150, on a still busier machine, so the guess was wrong.
+By the code, a node's savers write their changed windows one at a time, and rest three times as long as they have worked, so that finals come first. Every roll-up of this test had a changed window. That pace is kept.

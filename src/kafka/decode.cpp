@@ -5,6 +5,7 @@
 #include "format/printable.h"
 #include "format/readers/byte_order_mark.h"
 #include "format/readers/field_names.h"
+#include "format/readers/invalid_key.h"
 #include "format/readers/local_times.h"
 #include "format/scan.h"
 
@@ -152,16 +153,17 @@ class Decoder {
 
 }  // namespace
 
-void Decoded::reject(int64_t offset, std::string_view raw, std::string_view cause) {
+void Decoded::reject(int64_t offset, std::string_view raw, std::string_view cause, std::string_view key) {
   invalid_offsets.insert(offset);
   while (!raw.empty()) {
     raw.remove_prefix(invalid.emplace_back(format::whole_characters(raw, format::kRecordBytesMax)).size());
-    causes.push_back(fmt::format("offset {}: {}", offset, format::printable(cause, 700)));
+    causes.push_back(
+        format::cause_with_key(fmt::format("offset {}: {}", offset, format::printable(cause, 700)), key));
   }
 }
 
 void Decoded::reject(int64_t offset, const format::InvalidRecord& record) {
-  reject(offset, record.raw, without_line_number(record.cause.message()));
+  reject(offset, record.raw, without_line_number(record.cause.message()), record.key);
 }
 
 Decoded decode(const MessageList& messages, Contents& contents, format::ReadOptions options,

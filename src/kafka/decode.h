@@ -15,7 +15,7 @@ struct Decoded {
   };
 
   // The message's offset will be committed, so all of `raw` is kept, in as many rows as that takes.
-  void reject(int64_t offset, std::string_view raw, std::string_view cause);
+  void reject(int64_t offset, std::string_view raw, std::string_view cause, std::string_view key = {});
   void reject(int64_t offset, const format::InvalidRecord& record);
   bool has_records() const { return !earlier.empty() || records.rows > 0; }
 

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/handle.h"
+#include "format/readers/invalid_key.h"
 #include "format/readers/local_times.h"
 #include "kafka/blocking.h"
 #include "lsm/rows/shape.h"
@@ -523,7 +524,8 @@ Task<feed::Tally> Reader::send(const Load& load, TopicPartition partition, Decod
   load.terms.authorise();
   feed::Request request = feeds_.begin(load.table, feed_of(partition), load.terms, purpose);
   if (!decoded.invalid.empty()) {
-    status_.last_invalid = fmt::format("{}: {}", feed_of(partition), decoded.causes.back());
+    status_.last_invalid =
+        fmt::format("{}: {}", feed_of(partition), format::cause_without_key(decoded.causes.back()));
     co_await request.write_invalid(std::move(decoded.invalid), feed::Request::kForever, true,
                                    std::move(decoded.causes));
   }

@@ -5,6 +5,7 @@
 #include "base/handle.h"
 #include "base/spill_space.h"
 #include "column/builder.h"
+#include "format/readers/invalid_key.h"
 #include "query/parse/errors.h"
 #include "query/service.h"
 
@@ -156,7 +157,8 @@ std::vector<std::string> raw_rows_of(const format::Records& records) {
 std::vector<std::string> causes_of(const format::Records& records) {
   std::vector<std::string> causes;
   causes.reserve(records.invalid.size());
-  for (const format::InvalidRecord& record : records.invalid) causes.emplace_back(record.cause.message());
+  for (const format::InvalidRecord& record : records.invalid)
+    causes.push_back(format::cause_with_key(record.cause.message(), record.key));
   return causes;
 }
 

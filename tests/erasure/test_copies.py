@@ -1,6 +1,7 @@
 """An erasure is `purged` only while no copy of its key is left, wherever that was kept."""
 
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -28,6 +29,31 @@ def test_invalid_rows_that_mention_the_key_go_too(shared_cluster: Cluster, tmp_p
     shared_cluster.run("restore", tmp_path, "--backup", first.name, "--table", customers.table, "--as", "old")
     assert customers.sql("SELECT aside_raw FROM old_aside") == [(None,)] * 10
     eventually(lambda: not traces(41, shared_cluster))
+
+
+def test_an_invalid_row_goes_by_its_key_if_that_parses(shared_cluster: Cluster) -> None:
+    node = shared_cluster[0]
+    node.sql("""CREATE TABLE pairs (note text, ts timestamptz, kw int, meter bigint, site text,
+                                    PRIMARY KEY (site, meter, ts))
+                WITH (event_time = 'ts', partitions = 1)""")
+    lines = ["own,soon,1,4711,a", "spelled,soon,1,+04711,a", "unparsed,soon,1,no. 4711,a", "short,4711,a",
+             "other,soon,4711,9,a"]
+
+    def send() -> Any:
+        body = "\n".join(["note,ts,kw,meter,site", *lines, ""])
+        return node.http("/v1/tables/pairs/records?on_error=aside", body, {"Content-Type": "text/csv"}).json()
+
+    send()
+    with node.connect() as session:
+        session.execute("SET millrace.on_error = 'aside'")
+        with session.cursor().copy("COPY pairs (site, kw, meter, ts) FROM STDIN") as copy:
+            copy.write("a\t4711\t8\tsoon\n")
+    keys = "SELECT meter, site FROM pairs_aside ORDER BY 1"
+    assert node.sql(keys) == [(8, "a"), (9, "a"), (4711, "a"), (4711, "a"), (None, None), (None, None)]
+    node.sql("""CALL erase('pairs', '{"meter": 4711, "site": "a"}')""")
+    assert send()["erased"] == 4
+    assert node.sql(keys) == [(8, "a"), (9, "a")]
+    assert node.sql("SELECT 1 FROM pairs_aside WHERE aside_cause NOT LIKE '%soon\"%'") == []
 
 
 @pytest.mark.parametrize("suffix", ["", "_homes"], ids=["table", "dimension"])

@@ -144,7 +144,7 @@ def test_so_it_is_for_a_copy_of_a_copy_that_only_a_backup_has(
     other = make_cluster()
     other.form()
     customers.node = other[0]
-    assert "from grandchild" in restored_meters(other, customers, tmp_path, "--backup", first)
+    assert '"grandchild"' in restored_meters(other, customers, tmp_path, "--backup", first)
     assert restored_meters(other, customers, tmp_path, "--backup", first, "--erasures-of-copies=apply") == {3}
 
 

@@ -183,9 +183,9 @@ class Search {
       if (!co_await erases_more(of_copy, known, began_at)) continue;
       throw Error(
           kNeedsOperator,
-          "keys were erased from {0} and not from {1}, of which it is a copy or a restore, so nothing was "
-          "restored: add --erasures-of-copies=apply if it had taken the place of {1}, and otherwise "
-          "--erasures-of-copies=ignore",
+          R"(keys were erased from "{0}", a copy or an earlier restore of "{1}", and not from that table itself, )"
+          R"(so nothing was restored: add --erasures-of-copies=apply if it had taken the table's place, )"
+          "and otherwise --erasures-of-copies=ignore",
           copy.name, table_.name);
     }
     co_return known;

@@ -167,9 +167,10 @@ class Download {
     if (!erasures.drops_invalid_texts && !erasures.all_keys) co_return;
     partition::Store& store = *whole.of(*table);
     const lsm::Snapshot before = store.aside().snapshot();
-    const auto has_any = [before] {
+    const auto has_any = [before, table] {
       bool is_found = false;
-      partition::for_each_invalid(before, [&](const partition::InvalidRow& /*row*/) { is_found = true; });
+      partition::for_each_invalid(*table, before,
+                                  [&](const partition::InvalidRow& /*row*/) { is_found = true; });
       return is_found;
     };
     if (!co_await offload(runtime_, Priority::kScan, has_any)) co_return;

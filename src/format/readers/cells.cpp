@@ -7,6 +7,7 @@
 
 #include "format/pg_binary.h"
 #include "format/print.h"
+#include "format/readers/invalid_key.h"
 #include "format/readers/json_object.h"
 
 namespace millrace::format {
@@ -519,7 +520,9 @@ void Cells::convert_block() {
                   located(row, fault).message());
     }
     records_.invalid.push_back({records_.first_row + converted_rows_ + row,
-                                printable(origins_[row].raw, kRecordBytesMax), located(row, fault)});
+                                printable(origins_[row].raw, kRecordBytesMax), located(row, fault),
+                                packed_key(options_.schema, options_.key, options_.event_time,
+                                           builder_.borrow(), converted_rows_ + row)});
   }
   converted_rows_ += std::exchange(rows_, 0);
   faults_.clear();

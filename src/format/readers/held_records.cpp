@@ -4,6 +4,7 @@
 #include <set>
 
 #include "column/builder.h"
+#include "format/readers/invalid_key.h"
 
 namespace millrace::format {
 namespace {
@@ -76,7 +77,8 @@ void HeldRecords::place(
       Error cause(time.error().code(), "line {}, column \"{}\": {}", doubt->line,
                   options_.schema[column].name, time.error().message());
       if (!options_.keep_invalid) throw Error(cause);
-      refused.push_back({doubt->row, doubt->raw, std::move(cause)});
+      refused.push_back({doubt->row, doubt->raw, std::move(cause),
+                         packed_key(options_.schema, options_.key, options_.event_time, records.batch, row)});
     }
   }
   times = placed.view();

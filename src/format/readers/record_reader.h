@@ -65,9 +65,11 @@ struct InvalidRecord {
   uint64_t row;     // Counted from 1 over the whole input, valid and invalid alike.
   std::string raw;  // Valid UTF-8, and cut at kRecordBytesMax.
   Error cause;      // Names the line and the column.
+  std::string key;  // What could be parsed of it. See invalid_key.h.
 
   static InvalidRecord decode(Reader& in) {
-    return {in.get<uint64_t>(), millrace::decode<std::string>(in), millrace::decode<Error>(in)};
+    return {in.get<uint64_t>(), millrace::decode<std::string>(in), millrace::decode<Error>(in),
+            millrace::decode<std::string>(in)};
   }
 };
 

@@ -106,6 +106,7 @@ Rows ErasureRules::covered(const Batch& keys, Rows candidates, const ReadColumn&
   const Column times = read(shape_.event_time);
   const Column arrivals = shape_.arrival ? read(*shape_.arrival) : Column();
   std::erase_if(candidates, [&](uint32_t row) {
+    if (times.is_null(row)) return true;  // An invalid row, which is covered only by its arrival.
     for (size_t rule = first_of(keys, row); rule < keys_.rows && compare_keys(keys_, rule, keys, row) == 0;
          ++rule) {
       const RuleTerms terms = RuleTerms::of(rows_, rule);

@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "format/printable.h"
+#include "format/readers/invalid_key.h"
 #include "format/scan.h"
 #include "lsm/erasure.h"
 #include "lsm/rows/keys.h"
@@ -141,24 +142,20 @@ lsm::Shape aside_shape(const TableDef& table) {
 }
 
 AsideWriter::AsideWriter(const TableDef& table, Timestamp now, Timestamp& last_aside_at)
-    : table_columns_(table.schema.size()),
-      open_column_(table.options.open_column),
-      now_(now),
-      last_aside_at_(last_aside_at),
-      rows_(aside_shape(table).types) {}
+    : table_(table), now_(now), last_aside_at_(last_aside_at), rows_(aside_shape(table).types) {}
 
 void AsideWriter::add_record(const Batch& records, uint32_t row, Outcome reason, std::string_view feed,
                              const Bytes& reading, std::string_view spellings,
                              std::optional<std::string_view> restored_matching) {
   const auto has = [&](size_t i) { return i < records.columns.size() && !records.columns[i].is_null(row); };
-  for (uint32_t i = 0; i < table_columns_; ++i)
+  for (uint32_t i = 0; i < table_.schema.size(); ++i)
     has(i) ? rows_[kFirstOfTable + i].append(records.columns[i], row, row + 1)
            : rows_[kFirstOfTable + i].add_null();
   if (restored_matching) {
     rows_[kRaw].add_string(*restored_matching);
-  } else if (open_column_ && has(*open_column_)) {
+  } else if (const std::optional<uint32_t> open = table_.options.open_column; open && has(*open)) {
     const auto columns = static_cast<uint32_t>(records.columns.size());
-    const Bytes matching = to_stored(StoredMatching{columns, reading, {}, open_column_});
+    const Bytes matching = to_stored(StoredMatching{columns, reading, {}, open});
     rows_[kRaw].add_string(absl::Base64Escape({matching.data(), matching.size()}).append(spellings));
   } else {
     rows_[kRaw].add_string("");
@@ -169,8 +166,15 @@ void AsideWriter::add_record(const Batch& records, uint32_t row, Outcome reason,
 }
 
 void AsideWriter::add_unparsed(std::string_view raw, std::string_view feed, std::string_view cause) {
-  for (size_t i = 0; i < table_columns_; ++i) rows_[kFirstOfTable + i].add_null();
-  cause = format::trim(cause);
+  const bool has_time_in_key = std::ranges::count(table_.hash_key, table_.event_time) > 0;
+  const std::optional<Batch> key =
+      has_time_in_key ? std::nullopt : format::unpack_key(cause, table_.schema, table_.hash_key);
+  for (uint32_t i = 0; i < table_.schema.size(); ++i) {
+    const size_t place = std::ranges::find(table_.hash_key, i) - table_.hash_key.begin();
+    key&& place < key->columns.size() ? rows_[kFirstOfTable + i].append(key->columns[place], 0, 1)
+                                      : rows_[kFirstOfTable + i].add_null();
+  }
+  cause = format::trim(format::cause_without_key(cause));
   rows_[kRaw].add_string(std::string(raw) + '\0' + format::printable(cause, kCauseBytesMax));
   Buffer content;
   encode(content, raw);
@@ -253,17 +257,20 @@ std::optional<Batch> AsideReader::next() {
   return arranged.take(shown);
 }
 
-void for_each_invalid(const lsm::Snapshot& aside, const std::function<void(const InvalidRow&)>& visit) {
+void for_each_invalid(const TableDef& table, const lsm::Snapshot& aside,
+                      const std::function<void(const InvalidRow&)>& visit) {
   ColumnBuilder invalid({TypeId::kText});
   invalid.add_string(name_of(Outcome::kInvalid));
-  const lsm::ScanSpec spec{{}, lsm::consecutive(kFirstOfTable), {{kReason, invalid.view(), invalid.view()}}};
+  lsm::ScanSpec spec{{}, lsm::consecutive(kFirstOfTable), {{kReason, invalid.view(), invalid.view()}}};
+  for (const uint32_t column : table.hash_key) spec.columns.push_back(kFirstOfTable + column);
   for (const auto& cursor : lsm::with_expired(aside).scan(spec)) {
     while (const std::optional<Batch> stored = cursor->next()) {
       const auto [texts, causes] = raw_texts_and_causes_in(*stored);
+      const Batch keys = records_in(*stored);
       for (size_t row = 0; row < stored->rows; ++row) {
-        if (!texts.is_null(row))
-          visit(
-              {time_at(*stored, kAt, row), texts.string(row), causes.is_null(row) ? "" : causes.string(row)});
+        if (texts.is_null(row)) continue;
+        visit({time_at(*stored, kAt, row), texts.string(row), causes.is_null(row) ? "" : causes.string(row),
+               keys.columns.front().is_null(row) ? std::nullopt : std::optional(keys.slice(row, row + 1))});
       }
     }
   }

@@ -27,6 +27,7 @@ class AsideWriter {
   void add_former(const Batch& records, uint32_t row, Outcome reason, std::string_view feed) {
     add_record(records, row, reason, feed, {}, {}, "");
   }
+  // `cause` may end in the row's key, as format/readers/invalid_key.h says.
   void add_unparsed(std::string_view raw, std::string_view feed, std::string_view cause = {});
   bool empty() const { return rows_.size() == 0; }
   Batch finish() const { return rows_.view(); }
@@ -34,8 +35,7 @@ class AsideWriter {
  private:
   void add_heading(Outcome reason, std::string_view feed, const Buffer& content);
 
-  size_t table_columns_;
-  std::optional<uint32_t> open_column_;
+  const TableDef& table_;
   Timestamp now_;
   Timestamp& last_aside_at_;
   BatchBuilder rows_;
@@ -71,11 +71,13 @@ struct InvalidRow {
   Timestamp aside_at;
   std::string_view raw;
   std::string_view cause;
+  std::optional<Batch> key;  // One row with the columns of the hash key, if that could be parsed.
 };
 
 // Visits the invalid rows of a tree of set-aside rows that have their text, expired ones too. It is for a
 // worker.
-void for_each_invalid(const lsm::Snapshot& aside, const std::function<void(const InvalidRow&)>& visit);
+void for_each_invalid(const TableDef& table, const lsm::Snapshot& aside,
+                      const std::function<void(const InvalidRow&)>& visit);
 
 // The cause of an invalid row that has lost its text.
 inline constexpr std::string_view kTextLeftOut =

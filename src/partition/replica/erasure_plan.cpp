@@ -240,10 +240,11 @@ Batch rules_for_texts(const TableDef& table, const lsm::Snapshot& aside, const B
   std::optional<Mentions> mentions;
   std::set<int64_t> digests;
   BatchBuilder rules(lsm::RuleTerms::after(types_of(keys)));
-  for_each_invalid(aside, [&](const InvalidRow& row) {
+  for_each_invalid(table, aside, [&](const InvalidRow& row) {
     if (rules.size() == kInvalidRowsMax) return;
     if (!mentions) mentions.emplace(table, keys);
-    const std::optional<uint32_t> key = mentions->key_in(row.raw, row.cause);
+    const std::optional<uint32_t> key =
+        row.key ? mentions->place_of(*row.key) : mentions->key_in(row.raw, row.cause);
     if (!key) return;
     if (const int64_t digest = hasher.text_digest(row.raw); digests.insert(digest).second)
       lsm::RuleTerms::for_text(digest).add_with_key(rules, keys, *key);
@@ -260,7 +261,7 @@ lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside,
   const lsm::ErasedKeys hasher(table.erasure_secret);
   BatchBuilder rules(types_of(text_rules));
   TimeCover touched;
-  for_each_invalid(aside, [&](const InvalidRow& row) {
+  for_each_invalid(table, aside, [&](const InvalidRow& row) {
     if (rules.size() == kInvalidRowsMax) return;
     const auto rule = rule_of.find(hasher.text_digest(row.raw));
     if (rule == rule_of.end()) return;

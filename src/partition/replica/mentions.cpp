@@ -9,6 +9,7 @@
 #include "expr/json.h"
 #include "format/parse.h"
 #include "format/print.h"
+#include "lsm/rows/keys.h"
 
 namespace millrace::partition {
 namespace {
@@ -117,7 +118,8 @@ void Mentions::Patterns::find(std::string_view text, std::set<uint32_t>& keys) c
   for (const Rows* some : found) keys.insert(some->begin(), some->end());
 }
 
-Mentions::Mentions(const TableDef& table, const Batch& keys) {
+Mentions::Mentions(const TableDef& table, const Batch& keys)
+    : keys_(keys), order_(lsm::sorted_by(keys, lsm::consecutive(keys.columns.size()))) {
   for (size_t place = 0; const Column& values : keys.columns) {
     KeyColumn& column = columns_.emplace_back(table.schema[table.hash_key[place++]].name);
     const TypeId type = values.type.id;
@@ -133,6 +135,13 @@ Mentions::Mentions(const TableDef& table, const Batch& keys) {
                        key);
     }
   }
+}
+
+std::optional<uint32_t> Mentions::place_of(const Batch& key) const {
+  const auto found = std::ranges::partition_point(
+      order_, [&](uint32_t row) { return lsm::compare_keys(keys_, row, key, 0) < 0; });
+  if (found == order_.end() || lsm::compare_keys(keys_, *found, key, 0) != 0) return std::nullopt;
+  return *found;
 }
 
 std::optional<uint32_t> Mentions::key_in(std::string_view raw, std::string_view cause) const {

@@ -1,5 +1,5 @@
-// Finds erased keys in the text of invalid rows. Such a row could not be parsed, so nothing says for sure
-// whose it is. It mentions a key if it has each of the key's values as a field or a word of its own.
+// Finds erased keys in invalid rows. If a row's key could not be parsed, nothing says for sure whose it is.
+// It then mentions a key if its text has each of the key's values as a field or a word of its own.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -15,7 +15,9 @@ class Mentions {
   // `keys` have the columns of the table's hash key, and no NULL.
   Mentions(const TableDef& table, const Batch& keys);
 
-  // The row of one of the keys that it mentions. Both are as <table>_aside shows them.
+  // Where the one row of `key` is among the keys.
+  std::optional<uint32_t> place_of(const Batch& key) const;
+  // Where one of the keys is that an invalid row mentions. Both texts are as <table>_aside shows them.
   std::optional<uint32_t> key_in(std::string_view raw, std::string_view cause) const;
 
  private:
@@ -37,6 +39,8 @@ class Mentions {
     Patterns bytes;  // As Avro and Protobuf write them.
   };
 
+  Batch keys_;
+  Rows order_;  // Sorts them.
   std::vector<KeyColumn> columns_;
 };
 
