@@ -10,7 +10,7 @@
   Between tumbling windows that would put new ones beside the old one that retention has cut, and count their records twice.
   That left new windows that had been exchanged before retention cut the old one, since the cursor could not tell. So an exchange now runs from the change to the last old window, and one time in the cursor divides the two kinds.
 - **Cost.** The first change of an old window has all later old ones exchanged, and an erasure a replaced view's saved windows. A new window takes the place of an old sliding one with the same end, even if retention has cut that.
-- **Test.** `publications/test_replaced_views_and_retention.py`.
+- **Test.** None since 0.6, in which [no windows are exchanged](../fixed-window-edges.md).
 - **That was not enough,** as a model found, testing the fixes. A view went from 2 days to 7, and retention then cut 11 days before a common edge. The view shows the last week before that edge, but no change of it is sent.
   After a correction the view had 71, and the webhook and the topic still had the old window's 20 after 62 s. 0.5.0 sends the 71. An erased key's rows stay likewise, also in old windows that have all their records.
 - **Second fix.** The exchange now begins where the last old window that retention has cut ends, and [a bridge](../what-receivers-hold.md#the-bridge) covers the time to the next new edge.

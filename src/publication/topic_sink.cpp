@@ -133,7 +133,11 @@ Task<std::set<Timestamp>> TopicSink::open(Timestamp through) {
   // The offsets are read again, since retention may have moved during the reading.
   if (!options_.may_be_behind && !mark_.is_cut_after(through, co_await topic_->offsets()))
     recent_.lost_through = mark_.lost_through;
-  if (!later.empty()) last_end_ = std::max(last_end_, *later.rbegin());
+  // Only a mark that is new, or that a loss has taken back, can be behind the topic.
+  if (!later.empty() && *later.rbegin() > mark_.last_end) {
+    mark_.last_end = last_end_ = *later.rbegin();
+    for (TopicMark::Partition& partition : mark_.partitions) partition.last_end = last_end_;
+  }
   co_return later;
 }
 

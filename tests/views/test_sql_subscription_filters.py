@@ -108,3 +108,25 @@ def test_a_condition_that_could_hide_such_a_row_is_refused(meters: Meters, emit:
         with (pytest.raises(psycopg.errors.FeatureNotSupported, match="stops passing"),
               follow(meters, emit, "SELECT {columns} FROM {source} " + condition)):
             pass
+
+
+def test_a_window_fails_by_its_condition_and_a_join_does_not_hide_that(meters: Meters) -> None:
+    query = "SELECT {columns} FROM {source} JOIN {limits} USING (meter) WHERE 1 / (kw - 300) < 1"
+    with follow(meters, "final", query) as copy:
+        assert [copy.fetch()[2:4] for _ in range(2)] == [(None, "failed"), (400, "final")]
+
+
+def test_a_condition_can_have_a_parameter_of_no_stated_type(meters: Meters) -> None:
+    source = SOURCE.format(view=meters.view, emit="changes", since=at(0))
+    with meters.node.connect() as connection:
+        rows = connection.execute(f"SELECT kw FROM {source} WHERE kw > %s LIMIT 2".encode(), ["250"])
+        assert rows.fetchall() == [(300,), (400,)]
+
+
+def test_a_final_takes_back_a_provisional_row_behind_a_join(meters: Meters) -> None:
+    with follow(meters, "all", "SELECT {columns} FROM {source} JOIN {limits} USING (meter)") as copy:
+        meters.save(reading(1, 35, 7), reading(3, 35, 1), progress=at(36))
+        copy.await_loads(200, 300, 400, 7)
+        meters.node.sql(f"DELETE FROM {meters.table} WHERE kw = 7")
+        meters.save(progress=at(40))
+        copy.await_loads(200, 300, 400)

@@ -81,8 +81,8 @@ Schema Query::columns() const {
 Query bind_query(Binder& binder, const Node& select) {
   refuse_if(!is(&select, PG_QUERY__NODE__NODE_SELECT_STMT), "anything but SELECT here");
   Query query = bind_select(binder, nullptr, *select.select_stmt).close();
-  if (binder.subscribes) check_subscriptions(query.plan, true);
   binder.infer_parameters(query.plan);
+  if (binder.subscribes) check_subscriptions(query.plan, true);
   return query;
 }
 
@@ -115,8 +115,8 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
   for (size_t i = 0; i < rows.values.size(); ++i)
     whole.values[columns[i]] = expr::assign(std::move(rows.values[i]), defaults[i].type, storing);
   rows.plan.add(std::move(whole));
-  if (binder.subscribes) check_subscriptions(rows.plan, false);
   binder.infer_parameters(rows.plan);
+  if (binder.subscribes) check_subscriptions(rows.plan, false);
   return std::move(rows.plan);
 }
 

@@ -178,8 +178,13 @@ void filter_subscription(Plan& plan) {
     types = types_after(op, std::move(types));
     conditions.take_from(op, types.size());
   }
-  if (!conditions.on_rows.empty())
-    source.request.filters[source.view().id] = expr::conjunction(std::move(conditions.on_rows));
+  if (!conditions.on_rows.empty()) {
+    const Expr& filter = source.request.filters[source.view().id] =
+        expr::conjunction(std::move(conditions.on_rows));
+    std::vector<std::string> names;
+    for (const Field& field : source.view().columns) names.push_back(field.name);
+    std::get<Opaque>(plan.source).label += " where " + expr::to_sql(filter, names);
+  }
   if (conditions.on_messages.empty()) return;
   source.message_filter = expr::conjunction(std::move(conditions.on_messages));
   plan.ops.insert(plan.ops.begin(), Filter{source.message_filter});

@@ -99,6 +99,7 @@ class FollowingStream : public Stream {
         if (!waiting_) co_return std::nullopt;
         outdated_ = false;
         is_apart_ = needs_notice();
+        if (is_apart_ && is_failure()) has_kept_rows_ = false;
         output_ = open_plan(run_, steps_);
       }
       if (std::optional<Batch> rows = co_await output_->next()) {
@@ -114,12 +115,17 @@ class FollowingStream : public Stream {
   Task<std::optional<Batch>> feed() {
     if (!waiting_ && !last_rows_) {
       const bool changed = co_await take_input();
-      outdated_ = changed || (needs_notice() && !is_apart_);
+      outdated_ = changed || (needs_notice() && (!is_apart_ || is_failure()));
     }
     co_return outdated_ ? std::nullopt : std::exchange(waiting_, std::nullopt);
   }
 
   bool needs_notice() const { return subscription_ && waiting_ && subscription_->needs_notice(*waiting_); }
+
+  // A large window can fail after some of its rows, which that takes back.
+  bool is_failure() const {
+    return waiting_->columns[subscription_->place_of(MessageColumn::kStatus)].string(0) == "failed";
+  }
 
   // Returns whether the steps have changed.
   Task<bool> take_input() {
