@@ -12,7 +12,7 @@ Each choice below is between a final that may be short and one that may be late.
 | Hold at the feeds' progress, as 0.5.0 did | The second of three `COPY` statements had 2,000 of 4,000 rows in its first final |
 | Never give way | A busy table gets no finals |
 | Give way only where late records are saved | It leaves the short final on default tables |
-| **Give way from the fifth of a chain, as 0.4.0 did** | Chosen. Finals of such a table come up to four writes later. [The remainder has no fix](bugs/clients-11-overlapping-copies.md) |
+| **Give way from the fifth of a chain, as 0.4.0 did** | Chosen. Finals of such a table come up to four writes later. It was later [replaced](holds-by-known-rows.md) |
 
 The first try put back only the depth. A unit test then showed that one writer's loop of transactions stopped the watermark, since each began before the clock's next round. The rule that moves it as a hold ends had been deleted with the depth, and came back too.
 

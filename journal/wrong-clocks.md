@@ -41,10 +41,21 @@ Virtual machines that are all frozen with their clocks, and then set forward, do
 The logged time was rounded down to a minute, so after an election in a leap the watermark stood still for up to that long. A test's wait had been raised from 60 to 120 s for it.
 That was a true reading of the code, but the stall was the product's fault. Boot times are exact to 2 s, and the wait is 60 s again.
 
-## What cannot be mended
+## Wait for a confirmation
 
-Take two runs. In one, all machines are off for a day. In the other, their machines reboot at once with clocks that are a day ahead, and a meter's clock may be as wrong. Disks, clocks and requests are the same in both until the clocks are set back, so the nodes do the same.
+0.5.1 listed two faults as beyond mending (record-13 and record-14), by this proof. In one run all machines are off for a day. In another they reboot at once with clocks that are a day ahead, and a meter's clock may be as wrong. The nodes cannot tell the two apart.
+In the first an idle table must close its windows, and an erased key's records must be acknowledged as erased. So they are in the second.
 
-- In the first run an erasure must refuse the key's records up to its latest stored one, for ever. So it does in the second, where records of those times are yet to come. Lifting it when the clocks go back would let slow clocks undo a right erasure.
-- In the first run an idle table's windows must close at once. So they do in the second, and finals cannot be taken back.
-- Without a reboot, clocks that are rightly set forward look like a wrong leap. Windows must close at some point after the first, and so they do after the second, if it lasts as long.
+Neither "must" is promised. A table can wait, and a write can be refused. So the watermark now goes by the same confirmed time as retention, and the ten minutes and the boot times above are gone.
+
+| question | options | chosen |
+|---|---|---|
+| How an operator confirms | `CALL seal`, which exists; a call for each table; one call | One call, `confirm_time`, that takes the time from the operator. A script that seals at `now()` would confirm every leap, and retention would then delete. Roll-ups have hidden tables, and a cluster may have hundreds |
+| A table that rests | Log no time, as before; wake it; log the steady clock's count | The last, every 200 s. Without it a rest looks like an outage to the next leader, or a leap with a restart goes unnoticed. Waking sets every node of the table reporting |
+| How exact the logged time is | A minute; exact whenever the watermark moves | The second. That entry is logged anyway, and the watermark does not stall after an election |
+| A record under a receipt from the future | `erased`; unacknowledged; set aside; an error | An error that names the remedy. Unacknowledged rows are retried for ever without a word, and a row that is set aside may be one that was erased |
+| The receipt's new date | The present; a time that the operator gives | The operator's. With the present, the very records that were refused meanwhile would become `erased` |
+
+**Cost.** After an outage of over ten minutes, a table without new records closes no windows until somebody acts. A feed that says `now` and sends only records that are over ten minutes old stays behind by their age. That is [outage-2](bugs/outage-2-watermark-stays-behind.md) again, now on purpose and shown in `millrace.tables`.
+
+If most clocks are wrong and saved records agree with them, nothing in the cluster knows better. Windows then close by that time, and an erasure answers `erased` by it until the clocks are set right.

@@ -5,6 +5,10 @@
 - **Cause.** `now` and `idle_advance` took the cluster's time as it was.
 - **Fix.** They follow a leap of over ten minutes only as far as saved records do, or once it has lasted ten minutes in which no record contradicted it. The clock logs that time, so a new leader doubts the leap too. See [wrong clocks](../wrong-clocks.md).
 - **Cost.** After clocks are rightly set forward, an idle table's finals can come ten minutes late.
-- **Test.** test_the_watermark_ignores_a_short_leap_that_spans_an_election, and three tests of `CutoffTest`.
-- **What remains** is a leap that lasts on a table without records, or that comes with a reboot. It [cannot be told from an outage](../wrong-clocks.md#what-cannot-be-mended).
-  `CutoffTest.ALeapThatEndsLeavesNoWatermarkAhead` and the case with a reboot of the first test are expected to fail.
+
+## A leap that lasts, or comes with a reboot
+
+- **How it showed.** After ten minutes without records, or at once if all machines had rebooted, the leap was believed.
+- **Fix.** Only saved records or an operator [confirm the time](../wrong-clocks.md#wait-for-a-confirmation).
+- **Cost.** After a long outage, idle tables wait for one of those.
+- **Test.** `test_the_watermark_ignores_a_short_leap_that_spans_an_election`, `AfterALeap`, and the simulation's leaps.

@@ -84,6 +84,7 @@ std::string describe(const partition::ClockReading& reading) {
     text += fmt::format(", held by feed {}", fmt::join(reading.holding_feeds, ", "));
   if (!reading.unavailable.empty())
     text += fmt::format(", waiting for {} partitions", reading.unavailable.size());
+  if (!reading.is_time_confirmed()) text += ", waiting for a record or CALL confirm_time to confirm the time";
   if (!reading.retention_held_by.empty()) text += "; retention is held back by " + reading.retention_held_by;
   return text;
 }

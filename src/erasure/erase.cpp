@@ -409,26 +409,21 @@ class Erasure {
 
 Task<std::vector<std::string>> erase(Context context, partition::TablePtr table, Batch keys,
                                      std::optional<Timestamp> before) {
-  auto [by_clocks, now] = co_await present_time(context, table->id);
+  const auto [by_clocks, now] = co_await present_time(context, table->id);
   if (before > by_clocks + table->options.max_ahead)
     throw Error(sqlstate::kInvalidParameter, "\"before\" is further ahead than the table's max_ahead");
+  if (!before && now < by_clocks) {
+    throw Error(
+        partition::kTimeInDoubt,
+        "the cluster's clock has leapt from {} to {}, or the cluster was down meanwhile, so nothing was "
+        R"(erased: give "before", or CALL confirm_time(time) first)",
+        as_text(now), as_text(by_clocks));
+  }
   if (keys.rows == 0) co_return {};
   keys = co_await offload(context.runtime(), Priority::kScan, [keys] { return distinct(keys); });
-  // A long outage looks like a leap, so the keys' own records confirm the time too.
-  if (!before && now < by_clocks && !table->valid_from) {
-    const Found found = co_await send_keys<ErasureCommand::Find>(
-        context, *table, {keys, now, now, table->hash_key}, TimeRange{now, by_clocks});
-    now = std::max(now, found.before);
-  }
   Erasure erasure(context, table,
                   {keys, before.value_or(now), before == now ? now + 1us : now, table->hash_key});
   std::vector<std::string> warnings = co_await erasure.run();
-  if (!before && now < by_clocks) {
-    warnings.push_back(fmt::format(
-        "after a long outage or a leap of the cluster's clock, only records before {} are refused if they "
-        "come again",
-        as_text(now)));
-  }
   co_return warnings;
 }
 

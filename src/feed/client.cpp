@@ -55,13 +55,30 @@ Request::Request(std::shared_ptr<ProgressReporter> reporter, partition::TablePtr
     : reporter_(std::move(reporter)),
       table_(std::move(table)),
       sender_(reporter_->router(), table_, terms),
-      number_(purpose == Purpose::kResend ? std::nullopt
-                                          : std::optional(reporter_->begin(terms.arrived_at))) {}
+      number_(purpose == Purpose::kResend ? std::nullopt : std::optional(reporter_->begin(terms.arrived_at))),
+      is_of_node_(terms.authorise != nullptr) {}
 
 Request::Request(Request&&) noexcept = default;
 
 Request::~Request() {
   if (reporter_ && number_) reporter_->abandon(*number_);
+}
+
+void Request::gather() {
+  if (number_) reporter_->gather(*number_, is_of_node_);
+}
+
+std::shared_ptr<void> Request::expect(const Batch& records) {
+  if (!number_ || records.rows == 0 || !reporter_->feed().empty()) return nullptr;
+  return reporter_->expect(*number_, records.columns[table_->event_time]);
+}
+
+void Request::end_input() {
+  if (reporter_ && number_) reporter_->end_input(*number_);
+}
+
+void Request::stop_gathering() {
+  if (reporter_ && number_) reporter_->stop_gathering(*number_);
 }
 
 Task<std::vector<Outcome>> Request::write(Batch records, Duration patience, Origin origin,
@@ -115,16 +132,7 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
     if (outcomes[row] == Outcome::kSaved || outcomes[row] == Outcome::kCorrected)
       earliest_change_ = std::min(earliest_change_, timestamp(times[row]));
   }
-  if (!number_ || aside_as) co_return outcomes;
-  reporter->note_outcomes(*number_, times, outcomes);
-  // Where late records are saved, stragglers in every request would only keep finals back.
-  if (!table_->options.allowed_lateness) co_return outcomes;
-  // Only saved ones count, or one stale record that every request repeats would stop the watermark.
-  int64_t earliest = micros(earliest_saved_);
-  for (size_t row = 0; row < outcomes.size(); ++row) {
-    if (outcomes[row] == Outcome::kSaved) earliest = std::min(earliest, times[row]);
-  }
-  reporter->hold_from(*number_, earliest_saved_ = timestamp(earliest));
+  if (number_ && !aside_as) reporter->note_outcomes(*number_, times, outcomes);
   co_return outcomes;
 }
 

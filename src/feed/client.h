@@ -62,8 +62,8 @@ struct Tally {
 class ProgressReporter;
 
 // One request of a feed: any number of writes, then finish(). Unless it resends, it holds the watermark while
-// it lives. Progress counts only once every earlier request that this Client made for the feed has ended, so
-// many may be in flight.
+// it lives. The watermark follows its progress only once every earlier request of the feed has ended, so many
+// may be in flight.
 class Request {
  public:
   // Waits for a majority, or for room, for as long as it takes.
@@ -73,6 +73,19 @@ class Request {
   ~Request();
 
   const partition::TablePtr& table() const { return table_; }
+
+  // An unnamed request keeps the watermark where it is, since it may yet write anything. If all its rows are
+  // known, it holds only at the earliest, so that a busy table's watermark keeps moving. To get that, call
+  // gather() at once, expect() before each write, and end_input() after the last expect().
+  //
+  // Has an unnamed request's writes wait a moment for end_input().
+  void gather();
+  // The records will be written, and have no outcome while the result lives.
+  [[nodiscard]] std::shared_ptr<void> expect(const Batch& records);
+  // No record will be written but those that are expected.
+  void end_input();
+  // Lets the writes begin although input remains. Call it before waiting for one of them.
+  void stop_gathering();
 
   // Gives each row's outcome. `records` has the columns of table(), in order. Writes may run side by side.
   // Rows are kUnacknowledged if their partition did not answer within `patience`. Throws, before sending
@@ -122,7 +135,7 @@ class Request {
   Sender sender_;
   std::optional<uint64_t> number_;  // In the reporter, which is not told of a resend.
   Tally tally_;
-  Timestamp earliest_saved_ = kEndOfTime;
+  bool is_of_node_;
   Timestamp earliest_change_ = kEndOfTime;
   std::optional<Timestamp> typical_;  // Of its latest write.
   bool is_stream_ = false;

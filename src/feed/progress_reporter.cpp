@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/unexpected.h"
+#include "partition/clock/client.h"
+
 namespace millrace::feed {
 namespace {
 
@@ -18,6 +21,10 @@ constexpr double kSteadyRecordsMin = 64;  // In a request, so that its median me
 constexpr Duration kOpenLifetime = 1s;
 // A request that begins later than this after its arrival does not undo a close that came in between.
 constexpr Duration kDelayMax = 1s;
+// An unnamed request whose input takes longer than this to come is a stream.
+constexpr Duration kGatherTime = kReportPeriod;
+constexpr Duration kDeferralPause = 20ms;
+constexpr Duration kWatermarkLifetime = 1s;
 constexpr Duration kWaitForClock = 1500ms;
 constexpr Duration kWaitToLeave = 3s;
 constexpr Duration kWaitForStatedProgress = 4s;
@@ -49,18 +56,38 @@ uint64_t ProgressReporter::begin(std::optional<Instant> arrived_at) {
   return last_number_;
 }
 
-Task<> ProgressReporter::announce(uint64_t request) {
-  if (accounts_.at(request).announced) co_return;
-  const Future<Result<>> heard(runtime_);
-  add_waiter({heard});
-  const Result<> verdict = co_await report_soon(heard, clock_reachable_ ? kWaitForClock : 0ms);
-  if (!verdict && !verdict.error().is(sqlstate::kUnavailable)) throw Error(verdict.error());
-  accounts_.at(request).announced = true;
+void ProgressReporter::gather(uint64_t request, bool is_of_node) {
+  Account& account = accounts_.at(request);
+  account.awaits_client = is_of_node;
+  if (!named()) account.gathered = std::make_shared<Signal>(runtime_);
 }
 
-void ProgressReporter::hold_from(uint64_t request, Timestamp time) {
-  std::optional<Timestamp>& earliest = accounts_.at(request).earliest;
-  earliest = std::min(earliest.value_or(time), time);
+void ProgressReporter::end_input(uint64_t request) {
+  accounts_.at(request).has_all_input = true;
+  stop_gathering(request);
+}
+
+void ProgressReporter::stop_gathering(uint64_t request) {
+  if (const std::shared_ptr<Signal> gathered = std::exchange(accounts_.at(request).gathered, nullptr))
+    gathered->notify();
+}
+
+Task<> ProgressReporter::announce(uint64_t request) {
+  if (const std::shared_ptr<Signal> gathered = accounts_.at(request).gathered) {
+    co_await gathered->wait_until(accounts_.at(request).began_at + kGatherTime);
+    stop_gathering(request);
+  }
+  while (!accounts_.at(request).announced) {
+    const Future<Result<>> heard(runtime_);
+    add_waiter({heard});
+    const Result<> verdict = co_await report_soon(heard, clock_reachable_ ? kWaitForClock : 0ms);
+    if (!verdict && !verdict.error().is(sqlstate::kUnavailable)) throw Error(verdict.error());
+    if (verdict && deferred_.contains(request)) {
+      co_await sleep(runtime_, kDeferralPause);
+    } else {
+      accounts_.at(request).announced = true;
+    }
+  }
 }
 
 void ProgressReporter::note_typical(uint64_t request, Timestamp time) {
@@ -88,7 +115,12 @@ std::shared_ptr<void> ProgressReporter::note_write(uint64_t request) {
 // of a feed that replays its past.
 void ProgressReporter::note_outcomes(uint64_t request, std::span<const int64_t> event_times,
                                      std::span<const Outcome> outcomes) {
-  partition::TimeSample& sample = accounts_.at(request).times;
+  Account& account = accounts_.at(request);
+  // Once a client has seen these records, it may rely on the clock's knowing that more are to come.
+  if (named() && account.awaits_client && !account.has_all_input && account.times.empty() &&
+      !is_streaming() && !is_steady())
+    report_now();
+  partition::TimeSample& sample = account.times;
   if (std::ranges::count(outcomes, Outcome::kFuture) == 0) return sample.add(event_times);
   std::vector<int64_t> credible;
   for (size_t row = 0; row < outcomes.size(); ++row) {
@@ -182,6 +214,9 @@ void ProgressReporter::abandon(uint64_t request) {
   auto later = accounts_.erase(accounts_.find(request));
   for (; named() && later != accounts_.end(); ++later) later->second.overtakes = true;
   release_finished();
+  // Its sender may go on through another node at once, and must find it gone.
+  if (named()) next_.failed.insert(request);
+  if (holding_) report_now();
 }
 
 Task<> ProgressReporter::leave() {
@@ -240,9 +275,7 @@ void ProgressReporter::add_waiter(Waiter waiter) {
 }
 
 Task<Result<>> ProgressReporter::report_soon(Future<Result<>> heard, Duration patience) {
-  urgent_ = true;
-  wanted_.notify();
-  wake();
+  report_now();
   const Timer timer = runtime_.after(patience, [heard] {
     heard.set(
         fail(sqlstate::kUnavailable, "the table's clock has no majority, so progress was not recorded"));
@@ -250,8 +283,14 @@ Task<Result<>> ProgressReporter::report_soon(Future<Result<>> heard, Duration pa
   co_return co_await heard;
 }
 
+void ProgressReporter::report_now() {
+  urgent_ = true;
+  wanted_.notify();
+  wake();
+}
+
 void ProgressReporter::wake() {
-  if (idle()) tasks_.spawn(keep_reporting());
+  if (!std::exchange(is_reporting_, true)) tasks_.spawn(keep_reporting());
 }
 
 Task<> ProgressReporter::keep_reporting() {
@@ -283,37 +322,65 @@ Task<> ProgressReporter::keep_reporting() {
         co_await deliver(report, std::exchange(caught_up_at_, std::nullopt), durable);
     if (!receipt) next_.incomplete_through = std::max(next_.incomplete_through, report.incomplete_through);
     if (receipt && report.opens) opened_at_ = runtime_.now();
+    deferred_ = receipt ? receipt->deferred : std::set<uint64_t>();
+    if (receipt && receipt->watermark) watermark_ = *receipt->watermark;
     if (!receipt || receipt->committed) {
       uncommitted.reset();
     } else if (!report.times.empty()) {
       uncommitted = std::move(report);
     }
     for (const Waiter& waiter : waiters) waiter.heard.set(verdict_on(waiter.stated, receipt));
+    if (receipt && !receipt->watermark && !named() && accounts_.size() > 1 &&
+        runtime_.now() >= asked_for_watermark_at_ + kWatermarkLifetime)
+      tasks_.spawn(ask_for_watermark());
+  }
+  is_reporting_ = false;
+}
+
+// Receipts of layout 7 do not have it, and without it each write's stragglers would hold the watermark.
+Task<> ProgressReporter::ask_for_watermark() {
+  asked_for_watermark_at_ = runtime_.now();
+  try {
+    watermark_ = (co_await partition::known_feeds(router_, table_)).watermark.value_or(kBeginningOfTime);
+  } catch (const Error& error) {
+    note_if_unexpected(runtime_.metrics(), error, {sqlstate::kUndefinedTable, sqlstate::kNotAllowed});
+  }
+}
+
+void ProgressReporter::describe_requests(FeedReport& report) {
+  for (auto& [number, account] : accounts_) {
+    if (account.gathered && age_of(number) < kGatherTime) continue;
+    if (!named() && account.has_all_input) {
+      const std::optional<TimeRange> span = account.pending.span_from(watermark_);
+      if (!span) continue;
+      report.earliest[number] = span->begin;
+      report.typical[number] = span->end - 1us;
+      if (!account.announced) report.waiting.insert(number);
+    } else if (account.typical && !account.is_passed) {
+      report.typical[number] = *account.typical;
+    }
+    if (named()) {
+      if (account.progress) continue;  // It only waits for those before it.
+      report.renewed_ago[number] = account.writes > 0 ? 0s : watched_ - account.wrote_after;
+      if (account.awaits_client && !account.has_all_input) report.streams.insert(number);
+    } else if (account.renewed_at) {
+      report.renewed_ago[number] = runtime_.now() - *account.renewed_at;
+    }
+    report.running.push_back(number);
+    report.ages[number] = age_of(number);
   }
 }
 
 Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::optional<Instant> caught_up_at,
                                                       bool durable) {
   const auto make_request = [&] {
-    if (caught_up_at) report.caught_up_ago = runtime_.now() - *caught_up_at;
-    report.opened_ago = runtime_.now() - last_began_at_;
-    report.leaving = leaving_;
-    report.running.clear();
-    report.earliest.clear();
-    report.typical.clear();
-    report.ages.clear();
-    report.renewed_ago.clear();
-    for (const auto& [number, account] : accounts_) {
-      if (account.is_passed) continue;
-      report.running.push_back(number);
-      report.ages[number] = age_of(number);
-      if (account.typical) report.typical[number] = *account.typical;
-      if (named()) break;  // The others count after it.
-      if (account.earliest) report.earliest[number] = *account.earliest;
-      if (account.renewed_at) report.renewed_ago[number] = runtime_.now() - *account.renewed_at;
-    }
-    holding_ = !report.running.empty();
-    return ReportFeed{table_, report, durable};
+    ReportFeed request{table_, report, durable};
+    if (caught_up_at) request.report.caught_up_ago = runtime_.now() - *caught_up_at;
+    request.report.opened_ago = runtime_.now() - last_began_at_;
+    request.report.leaving = leaving_;
+    describe_requests(request.report);
+    holding_ = !request.report.running.empty();
+    return request;
   };
   try {
     if (router_.table(table_)->valid_from)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "feed/client.h"
+#include "feed/pending_rows.h"
 #include "partition/clock/protocol.h"
 
 namespace millrace::feed {
@@ -17,13 +18,18 @@ class ProgressReporter {
 
   // Returns the new request's number.
   uint64_t begin(std::optional<Instant> arrived_at);
+  // These four are as in Request.
+  void gather(uint64_t request, bool is_of_node);
+  [[nodiscard]] std::shared_ptr<void> expect(uint64_t request, Column event_times) {
+    return accounts_.at(request).pending.add(std::move(event_times));
+  }
+  void end_input(uint64_t request);
+  void stop_gathering(uint64_t request);
   // Returns once the clock knows to wait for the request, or has been out of reach for a moment: the
   // watermark cannot move without the clock, so there is no need to hold up records for it.
   Task<> announce(uint64_t request);
   // Keeps the feed and the request from being taken for silent while the result lives.
   [[nodiscard]] std::shared_ptr<void> note_write(uint64_t request);
-  // Keeps the watermark from passing `time` while the request runs, if it is unnamed.
-  void hold_from(uint64_t request, Timestamp time);
   // Says where in time the request's latest write is. See FeedReport::typical.
   void note_typical(uint64_t request, Timestamp time);
   // Says that the request has input which it cannot send yet, so that its hold's timeout begins again.
@@ -57,7 +63,11 @@ class ProgressReporter {
     bool is_passed = false;  // Later requests do not wait for it.
     std::optional<Instant> renewed_at;
     partition::TimeSample times;
-    std::optional<Timestamp> earliest;
+    // For a request that tells of its input.
+    PendingRows pending;
+    bool has_all_input = false;
+    bool awaits_client = false;        // A node is reading it from a client, which may use other nodes too.
+    std::shared_ptr<Signal> gathered;  // While its writes wait for the rest of its input.
     std::optional<Timestamp> first_typical;
     std::optional<Timestamp> typical;
     bool announced = false;
@@ -94,8 +104,12 @@ class ProgressReporter {
   // Sends the next report now, and returns what a waiter hears.
   Task<Result<>> report_soon(Future<Result<>> heard, Duration patience);
   Task<> keep_reporting();
+  // Fills in what a report says of the requests that are under way.
+  void describe_requests(partition::FeedReport& report);
+  Task<> ask_for_watermark();
   Task<Result<partition::ReportReceipt>> deliver(partition::FeedReport report,
                                                  std::optional<Instant> caught_up_at, bool durable);
+  void report_now();
   void wake();
 
   partition::Router& router_;
@@ -111,6 +125,7 @@ class ProgressReporter {
   partition::FeedReport next_;
   std::optional<Instant> caught_up_at_;
   Instant last_began_at_;
+  bool is_reporting_ = false;
   bool urgent_ = false;
   bool leaving_ = false;
   bool holding_ = false;  // The last report had requests under way.
@@ -123,6 +138,10 @@ class ProgressReporter {
   Instant steady_since_;
   std::optional<Instant> opened_at_;
   bool clock_reachable_ = true;
+  // These two are from the last receipt.
+  Timestamp watermark_ = kBeginningOfTime;
+  std::set<uint64_t> deferred_;
+  Instant asked_for_watermark_at_ = Instant::min();
   Signal wanted_;
   TaskScope tasks_;
 };

@@ -57,7 +57,6 @@ Transaction::~Transaction() {
 Task<> Transaction::announce() { return hold_.reporter_->announce(*hold_.number_); }
 
 void Transaction::note_write(const Request& request) {
-  hold_.reporter_->hold_from(*hold_.number_, request.earliest_saved_);
   if (request.typical_) hold_.reporter_->note_typical(*hold_.number_, *request.typical_);
 }
 

@@ -174,7 +174,8 @@ Task<Table> tables(Engine& engine, std::string user) {
          text_or_null(table->rollup ? state->name_of(table->rollup->view).value_or("") : ""),
          interval(table->options.allowed_lateness), time(table->options.frozen_before),
          text_or_null(table->valid_from ? table->schema[table->event_time].name : ""),
-         text_or_null(state->name_of(table->colocate_with).value_or(""))});
+         text_or_null(state->name_of(table->colocate_with).value_or("")),
+         clock.time.is_known() ? expr::boolean(clock.is_time_confirmed()) : expr::null(expr::kBoolean)});
   }
   co_return rows;
 }
@@ -300,7 +301,8 @@ void add_system_views(Engine& engine) {
        {"allowed_lateness", kInterval},
        {"frozen_before", kTimestamp},
        {"valid_from", kText},
-       {"colocate_with", kText}});
+       {"colocate_with", kText},
+       {"time_confirmed", kBoolean}});
   add(engine, "feeds", feeds,
       {{"table_name", kText},
        {"feed", kText},

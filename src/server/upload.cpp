@@ -28,7 +28,9 @@ Upload::Upload(Runtime& runtime, feed::Request request, OnOutcomes on_outcomes)
       request_(std::move(request)),
       on_outcomes_(std::move(on_outcomes)),
       bytes_of_all_(runtime.metrics()["upload_bytes_in_flight"]),
-      retired_(runtime) {}
+      retired_(runtime) {
+  request_.gather();
+}
 
 Task<> Upload::add(format::Records records, Duration patience) {
   in_flight_.emplace_back(send(std::move(records), patience), retired_);
@@ -39,7 +41,10 @@ Task<> Upload::add(format::Records records, Duration patience) {
     co_await retire_down_to(in_flight_.size() - 1);
 }
 
-Task<> Upload::drain() { return retire_down_to(0); }
+Task<> Upload::drain() {
+  request_.end_input();
+  co_await retire_down_to(0);
+}
 
 Task<> Upload::finish(feed::Progress progress) {
   co_await drain();
@@ -49,6 +54,7 @@ Task<> Upload::finish(feed::Progress progress) {
 Task<std::vector<Outcome>> Upload::send(format::Records records, Duration patience) {
   std::vector<Outcome> outcomes(records.size(), Outcome::kUnacknowledged);
   if (patience <= Duration::zero()) co_return outcomes;
+  const std::shared_ptr<void> expected = request_.expect(records.batch);
   const auto bytes = static_cast<int64_t>(bytes_in_flight_of(records));
   bytes_of_all_ += bytes;
   const auto counted = on_release([&all = bytes_of_all_, bytes] { all -= bytes; });
@@ -83,6 +89,7 @@ Task<std::vector<Outcome>> Upload::send_valid(format::Records& records, Duration
 
 Task<> Upload::retire_down_to(size_t in_flight) {
   while (!in_flight_.empty() && (in_flight_.front().done() || in_flight_.size() > in_flight)) {
+    if (!in_flight_.front().done()) request_.stop_gathering();
     while (!in_flight_.front().done()) co_await retired_.wait();
     const std::vector<Outcome> outcomes = in_flight_.front().take();
     in_flight_.pop_front();

@@ -19,7 +19,7 @@ class Upload {
 
   // Waits while too much is in flight. With no patience the records are not sent, and are unacknowledged.
   Task<> add(format::Records records, Duration patience);
-  // Waits for the outcomes of all that was added.
+  // Waits for the outcomes of all that was added. Nothing can be added afterwards.
   Task<> drain();
   // Drains, and then moves the feed's progress unless a record is unacknowledged.
   Task<> finish(feed::Progress progress);

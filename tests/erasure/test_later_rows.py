@@ -10,7 +10,6 @@ import pytest
 
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, at, meter, owner, record, release_0_5_0, traces, upgrade
-from harness.known import known_issue, where_it_shows
 from harness.programs import RELEASE_0_5_0
 from harness.shims import form_with_shims, set_shims
 
@@ -109,58 +108,68 @@ def test_a_dimension_that_is_created_afterwards_refuses_the_erased_time(shared_c
         "erased": 1, "saved": 2}
 
 
-def test_an_erasure_during_a_leap_of_the_clocks_spares_the_records_that_follow(
-        make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster()
-    form_with_shims(cluster)
-    customers = Customers(cluster[0], "partitions = 1, retention = '1 day'")
-    customers.send([record(1, 0)])
+def in_minutes(minutes: float) -> str:
+    return (datetime.now(timezone.utc) + timedelta(minutes=minutes)).isoformat()
 
-    def is_leaping() -> bool:
-        return "leap" in str(customers.sql("SELECT retention_held_by FROM millrace.tables"))
 
-    set_shims(cluster.nodes, "clock_shift_s", 365 * 86_400)
-    eventually(is_leaping)
-    warnings = customers.erase(1)
-    set_shims(cluster.nodes, "clock_shift_s", 0)
-    eventually(lambda: not is_leaping())
-    new = record(1, 0) | {"ts": (datetime.now(timezone.utc) + timedelta(minutes=1)).isoformat()}
-    # It is expired until the leader too has the right time.
-    eventually(lambda: customers.send([record(1, 0), new]) == {"erased": 1, "saved": 1}, 20)
-    assert "leap" in warnings[0]
+def is_time_confirmed(customers: Customers) -> bool | None:
+    [(answer,)] = customers.sql("SELECT time_confirmed FROM millrace.tables WHERE table_name = '$t'")
+    return None if answer is None else bool(answer)
 
 
 def after_an_outage(cluster: Cluster) -> Customers:
     form_with_shims(cluster)
-    customers = Customers(cluster[0], "partitions = 1, retention = '30 days'")
+    customers = Customers(cluster[0], "partitions = 1")
     customers.send([record(1, 0)])
+    eventually(lambda: is_time_confirmed(customers))
     set_shims(cluster.nodes, "clock_shift_s", 3 * 3600)  # To a table, an outage looks just like this.
-    eventually(lambda: "leap" in str(customers.sql("SELECT retention_held_by FROM millrace.tables")))
+    eventually(lambda: is_time_confirmed(customers) is False)
     return customers
 
 
-def test_records_of_the_time_of_a_long_outage_stay_erased(make_cluster: Callable[..., Cluster]) -> None:
+def erase_before(customers: Customers, time: str) -> None:
+    customers.sql(f"""CALL erase('$t', '{{"meter": "{meter(1)}"}}', before => '{time}')""")
+
+
+def test_an_erasure_needs_before_until_the_time_is_confirmed(make_cluster: Callable[..., Cluster]) -> None:
     customers = after_an_outage(make_cluster())
-    now = datetime.now(timezone.utc)
-    backlog = [record(1, 0) | {"ts": (now + timedelta(minutes=n)).isoformat()} for n in range(-50, 10)]
-    assert customers.send(backlog) == {"saved": 60}
+    backlog = [record(1, 0) | {"ts": in_minutes(minutes)} for minutes in (60, 120)]
+    assert customers.send(backlog) == {"saved": 2}
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="confirm_time"):
+        customers.erase(1)
+    erase_before(customers, in_minutes(90))
+    assert customers.send(backlog) == {"erased": 1, "duplicate": 1}
+    customers.sql(f"CALL confirm_time('{in_minutes(180)}')")
     customers.erase(1)
-    assert customers.send(backlog) == {"erased": 60}
+    assert customers.send(backlog) == {"erased": 2}
 
 
-@known_issue("record-13: an erasure in a leap that a stored record confirms refuses new rows up to that one")
-def test_records_are_saved_after_an_erasure_in_a_leap_that_looked_like_an_outage(
-        make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("mistake", ["confirmed leap", "before"])
+def test_an_erasure_from_the_future_refuses_records_until_it_is_dated_again(
+        make_cluster: Callable[..., Cluster], mistake: str) -> None:
     cluster = make_cluster()
     customers = after_an_outage(cluster)
-    new, ahead = (record(1, 0) | {"ts": (datetime.now(timezone.utc) + timedelta(minutes=n)).isoformat()}
-                  for n in (5, 9))
-    assert customers.send([ahead]) == {"saved": 1}
-    customers.erase(1)
+    customers.dimension("tariffs")
+    if mistake == "before":
+        erase_before(customers, in_minutes(175))
+    else:
+        customers.sql(f"CALL confirm_time('{in_minutes(180)}')")
+        customers.erase(1)
+    erased_at = in_minutes(0)
     set_shims(cluster.nodes, "clock_shift_s", 0)
-    outcomes = customers.send([new])
-    with where_it_shows():
-        assert outcomes == {"saved": 1}
+    new = record(1, 0) | {"ts": in_minutes(0)}
+    eventually(lambda: b"redate_erasures" in customers.post([new]).body)
+    eventually(lambda: b"redate_erasures" in customers.post(tariffs(1, [in_minutes(1)]), "_tariffs").body)
+    cluster.restart()
+    eventually(lambda: b"redate_erasures" in customers.post([new]).body)
+    assert customers.send([record(2, 0)]) == {"saved": 1}
+
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        customers.sql(f"CALL redate_erasures('$t', '{in_minutes(60)}')")
+    customers.sql(f"CALL redate_erasures('$t', '{erased_at}')")
+    assert customers.send([record(1, 0), new]) == {"erased": 1, "saved": 1}
+    assert customers.send(tariffs(1, [in_minutes(1)]), "_tariffs") == {"saved": 1}
+    assert customers.sql("SELECT max(before) < now() FROM millrace.erasures") == [(True,)]
 
 
 def test_a_restore_applies_an_erasure_that_followed_an_outage(make_cluster: Callable[..., Cluster],
@@ -171,6 +180,7 @@ def test_a_restore_applies_an_erasure_that_followed_an_outage(make_cluster: Call
     assert customers.send(tariffs(1, in_month(1)), "_tariffs") == {"saved": len(YEARS)}
     cluster.command_environment = cluster[0].environment
     cluster.run("backup", tmp_path)
+    customers.sql(f"CALL confirm_time('{in_minutes(180)}')")
     customers.erase(1)
     customers.sql("DROP TABLE $t CASCADE")
     cluster.run("restore", tmp_path)

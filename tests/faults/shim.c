@@ -17,7 +17,6 @@ struct Settings {
   int64_t sync_ms;
   int64_t sync_errno;
   int64_t free_bytes;
-  int64_t boot_clock_shift_s;
 };
 
 static const struct Settings kSound;
@@ -34,7 +33,6 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
     time->tv_sec += settings->clock_shift_s;
   }
-  if (result == 0 && clock == CLOCK_BOOTTIME) time->tv_sec += settings->boot_clock_shift_s;
   return result;
 }
 

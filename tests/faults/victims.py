@@ -18,7 +18,7 @@ from .history import PASSWORD, Breakdown, Recorder
 from .network import Network
 from .power import OwnDisk
 
-SHIM_SETTINGS = ["clock_shift_s", "sync_ms", "sync_errno", "free_bytes", "boot_clock_shift_s"]
+SHIM_SETTINGS = ["clock_shift_s", "sync_ms", "sync_errno", "free_bytes"]
 FOUNDERS, REPLACE_AFTER_S = 3, 10
 
 

@@ -1,10 +1,14 @@
 """A sender that does nothing odd never has its records turn late, nor keeps windows from closing."""
 
+import http.client
+import itertools
 import os
 import socket
 import subprocess
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import BinaryIO
@@ -13,8 +17,10 @@ import psycopg
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
+from harness.erasure import previous_release
 from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, StrictMeters, at, ndjson, reading
+from harness.shims import form_with_shims, set_disk, set_shims
 
 # Such a table shows every record that the watermark passes, by setting it aside.
 STRICT = ", allowed_lateness = '0'"
@@ -326,27 +332,140 @@ def test_overlapping_transactions_hold_the_watermark_behind_their_records(shared
     eventually(lambda: meters.watermark() == at(45))
 
 
-@pytest.mark.parametrize("options", [FORGIVING, pytest.param(STRICT, marks=known_issue(
-    "clients-11: from the fifth of a chain, a write lets the watermark move"))])
+@pytest.mark.parametrize("options", [FORGIVING, STRICT])
 def test_the_last_of_a_long_chain_of_writes_may_go_back_in_time(shared_cluster: Cluster,
                                                                 options: str) -> None:
     meters = StrictMeters(shared_cluster[0], options)
-    insert = f"INSERT INTO {meters.table} (meter, ts) SELECT generate_series(1, 5), %s::timestamptz".encode()
-    with meters.node.connect() as one, meters.node.connect() as other:
-        one.execute("BEGIN")
-        one.execute(insert, [at(100)])
-        step = 0
-        # Reading it waits for a round of the clock. After an election, it takes further steps.
-        while meters.watermark() is None or step < 7:
-            step += 1
-            assert step < 2000
-            other.execute("BEGIN")
-            other.execute(insert, [at(100 + step)])
-            one.execute("COMMIT")
+    with meters.node.connect(autocommit=False) as one, meters.node.connect(autocommit=False) as other:
+        one.execute(insert_five(meters, 100))
+        for step in range(1, 20):
+            other.execute(insert_five(meters, 100 + step))
+            one.commit()
+            assert meters.watermark() is None
             one, other = other, one
-        with where_it_shows(psycopg.DataError):
-            one.execute(insert, [at(0)])
-    assert (meters.count(), meters.aside()) == (5 * (step + 2), [])
+        one.execute(insert_five(meters, 0))
+    eventually(meters.watermark)
+    assert (meters.count(), meters.aside()) == (5 * 21, [])
+
+
+def names_in_finals(meters: Meters) -> set[str | None]:
+    finals = meters.node.sql(f"SELECT missing_feeds FROM {meters.view} WHERE window_status = 'final'")
+    return {feeds for feeds, in finals}
+
+
+@pytest.mark.parametrize("is_chain", [False, True])
+def test_finals_name_the_transactions_that_outlast_the_timeout(shared_cluster: Cluster,
+                                                               is_chain: bool) -> None:
+    meters = Meters(shared_cluster[0], FORGIVING + ", feed_timeout = '2 seconds'")
+    with meters.node.connect(autocommit=False) as one, meters.node.connect(autocommit=False) as other:
+        one.execute(insert_five(meters, 10))
+        turns = itertools.cycle([(one, other), (other, one)])
+
+        def go_on() -> set[str | None]:
+            if is_chain:
+                earlier, later = next(turns)
+                later.execute(insert_five(meters, 10))
+                earlier.commit()
+            meters.save(feed="north", progress=at(500))
+            return names_in_finals(meters)
+
+        assert eventually(go_on) == {"(unnamed write or transaction)"}
+
+
+def test_a_seal_does_not_name_its_own_transaction(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], FORGIVING)
+    meters.node.sql(f"{insert_five(meters, 10).decode()}; CALL seal('{meters.table}', '{at(500)}')")
+    assert eventually(lambda: names_in_finals(meters)) == {None}
+
+
+def test_progress_waits_for_the_feeds_earlier_request_on_another_node(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], STRICT)
+    head, tail = readings(10), readings(20)
+    with closing(http.client.HTTPConnection(shared_cluster[1].http_address, timeout=60)) as first:
+        first.putrequest("POST", f"/v1/tables/{meters.table}/records?feed=north")
+        first.putheader("Content-Type", "application/x-ndjson")
+        first.putheader("Content-Length", str(len(head + tail)))
+        first.endheaders(head)
+        eventually(lambda: meters.count() == 5)
+        meters.save(feed="north", progress=at(500))
+        assert meters.watermark() is None
+        first.send(tail)
+        assert first.getresponse().status == 200
+    meters.await_watermark(at(500))
+    assert eventually(lambda: names_in_finals(meters)) == {None} and meters.count() == 10
+
+
+@pytest.fixture(scope="module")
+def slow_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """Its disks are slow, so that a few clients' writes overlap without a gap."""
+    with closing(Cluster(tmp_path_factory.mktemp("cluster"))) as made:
+        form_with_shims(made)
+        set_shims(made.nodes, "sync_ms", 30)
+        yield made
+
+
+def check_that_overlapping_writes_let_the_watermark_move(cluster: Cluster, meters: Meters, way: str,
+                                                         has_stragglers: bool) -> None:
+    began, is_over = time.monotonic(), threading.Event()
+    endings = {"INSERT": "", "DO NOTHING": "ON CONFLICT DO NOTHING",
+               "DO UPDATE": "ON CONFLICT (meter, ts) DO UPDATE SET note = excluded.note"}
+
+    def present() -> float:
+        return 100 + 10 * (time.monotonic() - began)
+
+    def keep_writing(number: int) -> None:
+        node = cluster[number % 3]
+        with node.connect() as connection:
+            while not is_over.is_set():
+                now = present()
+                rows = [(100 * number + meter, now) for meter in range(10)]
+                # A meter whose clock stands still sends the same reading each time.
+                rows += [(100 * number + 99, 0)] * has_stragglers
+                if way == "HTTP":
+                    body = ndjson(reading(meter, second) for meter, second in rows)
+                    assert node.http(meters.path(), body).status in (200, 503)
+                elif way == "COPY":
+                    statement = f"COPY {meters.table} (meter, ts) FROM STDIN".encode()
+                    with connection.cursor().copy(statement) as copy:
+                        copy.write("".join(f"{meter}\t{at(second)}\n" for meter, second in rows))
+                else:
+                    values = ", ".join(f"({meter}, '{at(second)}')" for meter, second in rows)
+                    connection.execute(
+                        f"INSERT INTO {meters.table} (meter, ts) VALUES {values} {endings[way]}".encode())
+
+    with ThreadPoolExecutor(12) as pool:
+        writers = [pool.submit(keep_writing, number) for number in range(12)]
+        try:
+            for _ in range(2):
+                goal = at(present())
+                eventually(lambda: (meters.watermark() or at(0)) > goal)
+        finally:
+            is_over.set()
+        for writer in writers:
+            writer.result()
+    assert names_in_finals(meters) <= {None}
+
+
+@pytest.mark.parametrize("way", ["INSERT", "DO NOTHING", "DO UPDATE", "COPY", "HTTP"])
+@pytest.mark.parametrize("has_stragglers", [False, True])
+def test_finals_keep_coming_under_writes_that_always_overlap(slow_cluster: Cluster, way: str,
+                                                             has_stragglers: bool) -> None:
+    meters = Meters(slow_cluster[0], FORGIVING + ", feed_timeout = 'never'")
+    check_that_overlapping_writes_let_the_watermark_move(slow_cluster, meters, way, has_stragglers)
+
+
+def test_so_they_do_before_an_upgrade_is_finalized(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = previous_release(make_cluster())
+    for node in cluster.nodes:
+        node.program = None
+        set_disk(node, sync_ms=30)
+    cluster.restart()
+    cluster.await_health()
+    meters = Meters(cluster[0], FORGIVING + ", feed_timeout = 'never'")
+    meters.node.sql(f"CALL seal('{meters.table}', '{at(50)}')")
+    check_that_overlapping_writes_let_the_watermark_move(cluster, meters, "INSERT", has_stragglers=True)
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        meters.node.sql("CALL confirm_time(now())")
 
 
 def test_a_transaction_is_shown_to_hold_the_watermark(shared_cluster: Cluster) -> None:

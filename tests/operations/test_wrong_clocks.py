@@ -90,8 +90,7 @@ def test_retention_ignores_a_leap_until_a_record_confirms_it(make_cluster: Calla
     eventually(lambda: cluster[0].sql("SELECT count(*) FROM t") == [(1,)], 60)
 
 
-@pytest.mark.parametrize("reboots", [0, pytest.param(3, marks=known_issue(
-    "record-14: a leap that comes with a reboot of all machines is taken for an outage"))])
+@pytest.mark.parametrize("reboots", [0, 3])
 def test_the_watermark_ignores_a_short_leap_that_spans_an_election(
         make_cluster: Callable[..., Cluster], reboots: int) -> None:
     cluster = form_with_records(make_cluster())
@@ -106,26 +105,35 @@ def test_the_watermark_ignores_a_short_leap_that_spans_an_election(
     eventually(lambda: cluster[0].sql(moved))
     set_shims(cluster.nodes, "clock_shift_s", 0)
     [(watermark,)] = eventually(lambda: cluster[0].sql(moved))
-    with where_it_shows():
-        assert watermark.timestamp() < time.time() + 3600
+    assert watermark.timestamp() < time.time() + 3600
 
 
-@pytest.mark.parametrize("machines", ["stay up", "reboot", "sleep"])
-def test_an_idle_watermark_catches_up_after_a_long_outage(make_cluster: Callable[..., Cluster],
-                                                          machines: str) -> None:
-    cluster = form_with_records(make_cluster())
-    eventually(lambda: cluster[0].sql("SELECT watermark FROM millrace.tables")[0][0])
-    stopped = [] if machines == "sleep" else cluster.nodes
-    for node in stopped:
-        node.kill()
-        if machines == "reboot":
-            node.forget_witness()
+@pytest.mark.parametrize("confirmation", ["record", "operator"])
+def test_after_a_long_outage_an_idle_table_waits_until_the_time_is_confirmed(
+        make_cluster: Callable[..., Cluster], confirmation: str) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    node = cluster[0]
+    node.sql(TABLE.replace("'5 minutes'", "'forever'"))
+    eventually(lambda: node.sql("SELECT watermark FROM millrace.tables")[0][0])
+    for each in cluster.nodes:
+        each.kill()
     set_shims(cluster.nodes, "clock_shift_s", 3600)
-    set_shims(cluster.nodes, "boot_clock_shift_s", 0 if machines == "reboot" else 3600)
-    for node in stopped:
-        node.start()
-    caught_up = f"SELECT watermark > to_timestamp({time.time() + 3600}) FROM millrace.tables"
-    eventually(lambda: cluster[0].sql(caught_up) == [(True,)])
+    cluster.restart()
+    state = f"SELECT time_confirmed, watermark > to_timestamp({time.time() + 3000}) FROM millrace.tables"
+    eventually(lambda: node.sql(state) == [(False, False)])
+    assert "confirm_time" in cluster.run("status").stdout
+
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="behind the cluster's clock"):
+        node.sql(f"CALL confirm_time(to_timestamp({time.time()}))")
+    assert node.sql(state) == [(False, False)]
+    if confirmation == "record":
+        node.sql("INSERT INTO t VALUES (0, now())")
+    else:
+        node.sql(f"CALL confirm_time(to_timestamp({time.time() + 3600}))")
+        audited = "SELECT outcome FROM millrace.audit_log WHERE action = 'CONFIRM_TIME'"
+        eventually(lambda: len(set(node.sql(audited))) == 2)
+    eventually(lambda: node.sql(state) == [(True, True)])
 
 
 def test_rows_set_aside_after_a_leap_get_the_right_time(make_cluster: Callable[..., Cluster]) -> None:

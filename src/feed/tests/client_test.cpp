@@ -275,16 +275,85 @@ TEST_F(FeedTest, ARunningWriteHoldsTheWatermarkWhileTheClockFailsOver) {
 
 TEST_F(FeedTest, ARecordThatOverlappingWritesAllRepeatDoesNotStopTheWatermark) {
   write({{1, 10}}, {Progress::Kind::kStated, at(10)});
-  std::deque<Request> running;
-  for (int64_t step = 2; step <= 10; ++step) {
-    world_.run(running.emplace_back(client_->begin(table_, "")).write(batch_of(*table_, {{1, 10}}), 4s));
-    write({}, {Progress::Kind::kStated, at(10 * step)});
-    world_.run_for(1s);
-    if (running.size() < 2) continue;
-    world_.run(running.front().finish({Progress::Kind::kUnchanged}));
-    running.pop_front();
+  bool is_over = false;
+  const auto keep_writing = [&](Duration takes) -> Task<> {
+    while (!is_over) {
+      const Batch records = batch_of(*table_, {{1, 10}});
+      Request request = client_->begin(table_, "");
+      request.gather();
+      const std::shared_ptr<void> expected = request.expect(records);
+      request.end_input();
+      EXPECT_THAT(co_await request.write(records, 4s), ElementsAre(kDuplicate));
+      co_await sleep(router_->runtime(), takes);
+    }
+  };
+  TaskScope writers;
+  for (const Duration takes : {310ms, 370ms, 430ms}) writers.spawn(keep_writing(takes));
+  world_.run_for(1s);
+  write({}, {Progress::Kind::kStated, at(100)});
+  EXPECT_EQ(clock().marks.watermark, at(10));
+  world_.run_for(2s);
+  EXPECT_EQ(clock().marks.watermark, at(100));
+  EXPECT_THAT(clock().marks.absences, testing::IsEmpty());
+  is_over = true;
+  world_.run_for(1s);
+}
+
+TEST_F(FeedTest, AWriteHoldsAtItsEarliestRowOnlyOnceItsInputHasEnded) {
+  write({}, {Progress::Kind::kStated, at(10)});
+  Request request = client_->begin(table_, "");
+  request.gather();
+  std::shared_ptr<void> expected = request.expect(batch_of(*table_, {{1, 70}, {1, 5}, {1, 50}}));
+  world_.run_for(1s);
+  write({}, {Progress::Kind::kStated, at(100)});
+  EXPECT_EQ(clock().marks.watermark, at(10));
+  request.end_input();
+  world_.run_for(1s);
+  EXPECT_EQ(clock().marks.watermark, at(50));
+  expected.reset();
+  world_.run_for(1s);
+  EXPECT_EQ(clock().marks.watermark, at(100));
+}
+
+TEST_F(FeedTest, ProgressWaitsForAnEarlierRequestOnAnotherNode) {
+  Client on_b(*routers_["b:1"]);
+  Request earlier = on_b.begin(table_, "north");
+  world_.run(earlier.write(batch_of(*table_, {{1, 10}}), 4s));
+  write({{1, 200}}, {Progress::Kind::kStated, at(200)});
+  world_.run_for(10s);
+  EXPECT_EQ(clock().marks.watermark, std::nullopt);
+  world_.run(earlier.finish({Progress::Kind::kUnchanged}));
+  EXPECT_EQ(clock().marks.watermark, at(200));
+}
+
+TEST_F(FeedTest, AWriteThatWasAnsweredJustBeforeItsNodeDiedIsNamedInNoFinal) {
+  Client& on_a = world_.machine("a:1").emplace<Client>(*routers_["a:1"]);
+  {
+    Request request = on_a.begin(table_, "");
+    world_.run(request.write(batch_of(*table_, all_meters(20)), 4s));
+    world_.run(request.finish({Progress::Kind::kUnchanged}));
   }
-  EXPECT_EQ(clock().marks.watermark, at(90));
+  for (const Address& node : table_->clock) world_.machine(node).kill();
+  for (const Address& node : table_->clock) start(world_.machine(node));
+  world_.run(partition::seal(*router_, 1, at(100)));
+  EXPECT_THAT(clock().marks.absences, testing::IsEmpty());
+}
+
+TEST_F(FeedTest, ALongRestIsNoOutage) {
+  auto table = std::make_shared<partition::TableDef>(*table_);
+  table->options.retention.reset();
+  ++table->epoch;
+  table_ = table;
+  tell(table_->clock);
+  write({{1, 10}});
+  for (const Duration outage : {0min, 20min}) {
+    world_.run_for(30min);
+    for (const Address& node : table_->clock) world_.machine(node).kill();
+    world_.run_for(outage);
+    for (const Address& node : table_->clock) start(world_.machine(node));
+    world_.run_for(5s);
+    EXPECT_EQ(clock().is_time_confirmed(), outage == 0min);
+  }
 }
 
 TEST_F(FeedTest, ATableWithoutViewsHasNoLateRecords) {

@@ -94,6 +94,10 @@ Task<> seal(Router& router, TableId table, Timestamp through) {
   co_await await_level(router, table, {.sealed_through = answer.reading.marks.seal()}, 2s);
 }
 
+Task<> confirm_time(Router& router, TableId table, Timestamp time) {
+  co_await command(router, table, ClockCommand::ConfirmTime{time});
+}
+
 Task<> restore_changes(Router& router, TableId table, ChangeHistory changes) {
   co_await command(router, table, ClockCommand::RestoreChanges{std::move(changes)});
 }

@@ -45,6 +45,10 @@ Task<> announce_views(Router& router, TableId table, ViewDemands views);
 // Moves the watermark by hand. On return, every partition that has a majority treats older records as late.
 Task<> seal(Router& router, TableId table, Timestamp through);
 
+// Ends the wait that follows a leap of the clocks or an outage. Throws unless the cluster's clock is within
+// ClusterTime::kLeapMin of `time`. It needs layout 8.
+Task<> confirm_time(Router& router, TableId table, Timestamp time);
+
 // For a new table that is not sealed yet. Its windows then count as restated if they did in the original.
 Task<> restore_changes(Router& router, TableId table, ChangeHistory changes);
 // For a new table, once its watermark is that of the table that had them.

@@ -12,6 +12,8 @@ namespace millrace::partition {
 struct ClusterTime {
   // Clocks that differ by no more count as equal.
   static constexpr Duration kAgreement = 1s;
+  // A larger step is a leap. A failover and the log's coarse record of the time together lose less.
+  static constexpr Duration kLeapMin = 10min;
 
   Timestamp earliest = kBeginningOfTime;
   Timestamp latest = kEndOfTime;

@@ -1,13 +1,6 @@
 #include "partition/clock/confirmed_time.h"
 
 namespace millrace::partition {
-namespace {
-
-constexpr Duration kLeapBelievedAfter = 10min;
-// A smaller difference is the delay of a report, and is not worth a log entry.
-constexpr Duration kBootTimeSlack = 2s;
-
-}  // namespace
 
 // Medians, so that a few records from wrong clocks confirm nothing.
 void ConfirmedTime::hear(const FeedReport& report) {
@@ -44,51 +37,14 @@ void ConfirmedTime::advance(const Moment& moment) {
   newest_saved_ = kBeginningOfTime;
 }
 
-void ConfirmedTime::catch_up(Timestamp counted, Instant now) {
-  if (carried_to(now) > counted - 1min) return;
-  time_ = counted;
-  at_ = now;
-}
-
-std::optional<Timestamp> ConfirmedTime::to_record() const {
-  return time_.transform([](Timestamp time) { return floor_to(time, 1min); });
-}
-
-// The most that any has counted, since a machine can stand still with its clock.
-void SteadyTime::follow_machines(const Moment& moment) {
-  std::optional<Timestamp> counted;
-  for (const auto& [id, time_since_boot] : moment.times_since_boot) {
-    if (const auto boot = boot_times_.find(id); boot != boot_times_.end())
-      counted = std::max(counted, {boot->second + time_since_boot});
+void ConfirmedTime::confirm(Timestamp stated, const Moment& moment) {
+  if (!moment.time_is_sure) throw Error(sqlstate::kUnavailable, "too few nodes are up to tell the time");
+  if (!TimeRange{moment.cluster_time - kLeapMin, moment.cluster_time + kLeapMin}.contains(stated)) {
+    throw Error(sqlstate::kInvalidParameter,
+                "that time is over {} minutes {} the cluster's clock; if it is right, set the nodes' clocks",
+                kLeapMin / 1min, stated < moment.cluster_time ? "behind" : "ahead of");
   }
-  if (counted) time_.catch_up(*counted, moment.now);
-}
-
-void SteadyTime::note_boot_times(Timestamp time, const Moment& moment) {
-  std::erase_if(boot_times_, [&](const auto& boot) { return !moment.times_since_boot.contains(boot.first); });
-  for (const auto& [id, time_since_boot] : moment.times_since_boot) {
-    const Timestamp booted_at = time - time_since_boot;
-    Timestamp& noted = boot_times_.try_emplace(id, booted_at).first->second;
-    if (std::chrono::abs(noted - booted_at) > kBootTimeSlack) noted = booted_at;
-  }
-}
-
-void SteadyTime::hear(const FeedReport& report, const Moment& moment) {
-  follow_machines(moment);
-  time_.hear(report);
-}
-
-void SteadyTime::advance(const Moment& moment) {
-  follow_machines(moment);
-  const Timestamp time = at(moment);
-  // Records that are within the lateness by the cluster's time too do not tell a leap from an outage.
-  const bool is_contradicted =
-      time_.has_records_of(time) && time < moment.cluster_time - moment.options.lateness;
-  if (time == moment.cluster_time || is_contradicted) confirmed_at_ = moment.now;
-  if (moment.now - confirmed_at_ >= kLeapBelievedAfter) time_ = {std::nullopt, moment.now};
-  time_.advance(moment);
-  if (const std::optional<Timestamp> reached = time_.carried_to(moment.now))
-    note_boot_times(*reached, moment);
+  *this = {moment.cluster_time, moment.now};
 }
 
 }  // namespace millrace::partition

@@ -69,15 +69,12 @@ FollowClock ClockFollower::make_request() {
   request.report.may_rest &= is_unused();
   request.report.node = router_.rpc().self();
   request.report.wall_time = router_.runtime().wall_time();
-  request.report.boot_id = router_.runtime().disk().boot_id();
-  request.report.time_since_boot = router_.runtime().time_since_boot();
   if (const ClusterTime known = time(); known.is_sure()) request.report.remembered_time = known.earliest;
   asked_at_ = router_.runtime().now();
   for (auto& [node, held] : std::exchange(to_pass_on_, {})) {
     NodeReport& report = request.passed_on.emplace_back(std::move(held.second));
     const Duration waited = router_.runtime().now() - held.first;
     report.wall_time += waited;
-    report.time_since_boot += waited;
     if (report.remembered_time) *report.remembered_time += waited;
   }
   return request;

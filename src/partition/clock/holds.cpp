@@ -11,77 +11,233 @@ namespace {
 constexpr Duration kPatience = 3s;
 constexpr Duration kLongRequest = 2s;
 constexpr Duration kLongPatience = 30s;
+// A sender that has gone may yet come back, so finals name its writes for this many times its patience.
+constexpr int kPatiencesRemembered = 10;
+// How long a move waits before it takes its turn, and then how long new writes wait for it at most.
+constexpr Duration kTurnTime = 1s;
+// A chain of writes times out in so many steps, which bounds the memory.
+constexpr int kStepsPerTimeout = 256;
 
-// The depth from which a write gives way.
-constexpr uint64_t kYieldingDepth = 4;
+constexpr TimeRange kHoldsNothing{kEndOfTime, kEndOfTime};
+
+template <class T>
+std::optional<T> value_of(const std::map<uint64_t, T>& values, uint64_t request) {
+  const auto found = values.find(request);
+  return found == values.end() ? std::nullopt : std::optional(found->second);
+}
+
+TimeRange times_of_unnamed(const FeedReport& report, uint64_t request,
+                           std::optional<Timestamp> history_before) {
+  const std::optional<Timestamp> earliest = value_of(report.earliest, request);
+  const std::optional<Timestamp> typical = value_of(report.typical, request);
+  if (earliest && earliest <= typical) return {*earliest, *typical + 1us};
+  return typical && typical < history_before ? kHoldsNothing : TimeRange{};
+}
 
 }  // namespace
 
-auto Holds::in_force(bool named) const {
-  return senders_ | std::views::values |
-         std::views::filter([named](const Sender& sender) { return sender.named == named; }) |
-         std::views::transform(&Sender::holds) | std::views::join | std::views::values |
-         std::views::filter([](const Hold& hold) { return !hold.expired && !hold.is_behind; });
-}
-
-Holds::Holds(const HoldingSenders& senders, Instant now) : term_began_at_(now) {
-  for (const auto& [id, patience] : senders) senders_[id] = {now, patience, false, {{0, Hold{now}}}};
-}
-
-void Holds::hear(const FeedReport& report, Instant now, std::optional<Timestamp> watermark,
-                 std::optional<Timestamp> progress) {
-  if (report.running.empty()) {
-    senders_.erase(report.sender);
-    return;
+void Holds::for_each_in_force(const auto& visit) const {
+  for (const auto& [feed, senders] : feeds_) {
+    for (const Sender& sender : std::views::values(senders)) {
+      for (const Hold& hold : std::views::values(sender.holds)) {
+        if (sender.is_waited_for(hold)) visit(feed, hold);
+      }
+    }
   }
-  uint64_t depth = 0;
-  for (const Hold& hold : in_force(false))
-    depth = depth == 0 ? hold.depth + 1 : std::min(depth, hold.depth + 1);
+}
 
-  Sender& sender = senders_[report.sender];
-  const auto known = std::exchange(sender, {now, kPatience, !report.feed.empty()}).holds;
+Holds::Holds(const HoldingSenders& holding, const WritingSenders& writing, Instant now)
+    : term_began_at_(now) {
+  for (const auto& [id, feed] : writing)
+    feeds_[feed][id] = {now, kPatience, true, false, {{0, {.heard_first_at = now, .has_timed_out = true}}}};
+  for (const auto& [id, patience] : holding) {
+    const Hold hold{.heard_first_at = now, .is_named_if_passed = writing.contains(id)};
+    feeds_[value_of(writing, id).value_or("")][id] = {now, patience, true, false, {{0, hold}}};
+  }
+}
+
+// The last leader may not have told its feed.
+Holds::Sender Holds::take_sender(const FeedReport& report) {
+  for (const std::string& feed : {report.feed, std::string()}) {
+    const auto senders = feeds_.find(feed);
+    if (senders == feeds_.end()) continue;
+    if (auto known = senders->second.extract(report.sender)) return std::move(known.mapped());
+  }
+  return {};
+}
+
+std::set<uint64_t> Holds::hear(const FeedReport& report, Instant now, const TableOptions& options,
+                               std::optional<Timestamp> history_before) {
+  const Sender before = take_sender(report);
+  const bool was_holding = before.is_inherited && !before.holds.begin()->second.has_timed_out;
+  Sender sender{now, kPatience};
+  std::set<uint64_t> deferred;
   for (const uint64_t request : report.running) {
     // A new leader goes by the age, or each failover would begin the timeout again.
-    const Duration age = report.ages.contains(request) ? report.ages.at(request) : Duration();
-    // It does not know where the feeds were when a write began under the last one.
-    const bool yields = depth >= kYieldingDepth && now - age >= term_began_at_;
-    const std::optional<Timestamp> limit = yields ? progress : std::nullopt;
-    Hold& hold = sender.holds[request] =
-        known.contains(request) ? known.at(request) : Hold{sender.named ? now : now - age, limit, depth};
-    if (std::max(age, now - hold.began_at) >= kLongRequest && !report.leaving)
+    const Duration age = value_of(report.ages, request).value_or(0s);
+    const std::optional<Hold> known = value_of(before.holds, request);
+    Hold hold = known.value_or(Hold{now, now - age, kHoldsNothing});
+    if (report.feed.empty()) {
+      hold.times = times_of_unnamed(report, request, history_before);
+      hold.is_named_if_passed = true;
+    } else {
+      // The feed's progress may have overtaken it under the last leader.
+      if (was_holding && now - age < term_began_at_) hold.times = {};
+      hold.is_named_if_passed = report.streams.contains(request);
+      if (report.active || !known) hold.timed_from = now;
+    }
+    if (!known && turn_ && turn_->began_at && hold.times.begin < turn_->to &&
+        report.waiting.contains(request)) {
+      deferred.insert(request);
+      continue;
+    }
+    if (const std::optional<Duration> ago = value_of(report.renewed_ago, request)) {
+      hold.timed_from = now - *ago;
+      hold.is_renewed = true;
+    }
+    // A named feed whose node has died goes on through another at once, and its finals should too.
+    const bool has_much_to_lose =
+        report.feed.empty() ? !hold.has_known_rows() : options.idle_advance.has_value();
+    if (has_much_to_lose && std::max(age, now - hold.heard_first_at) >= kLongRequest && !report.leaving)
       sender.patience = kLongPatience;
-    if (report.renewed_ago.contains(request)) hold.began_at = now - report.renewed_ago.at(request);
-    // A named feed is waited for until it has been silent for the timeout.
-    if (sender.named && report.active) hold = {now};
-    hold.is_behind = report.typical.contains(request) && report.typical.at(request) < watermark;
-    const auto earliest = report.earliest.find(request);
-    if (earliest != report.earliest.end() && earliest->second >= watermark)
-      hold.limit = std::min(hold.limit, {earliest->second});
+    sender.holds.emplace(request, hold);
   }
+  if (!sender.holds.empty()) feeds_[report.feed][report.sender] = std::move(sender);
+  return deferred;
+}
+
+void Holds::note_progress(const FeedReport& report, std::optional<Timestamp> progress) {
+  const auto senders = feeds_.find(report.feed);
+  if (senders == feeds_.end()) return;
+  for (auto& [id, sender] : senders->second) {
+    if (id == report.sender) continue;
+    for (Hold& hold : std::views::values(sender.holds))
+      hold.times.begin = std::min(hold.times.begin, progress.value_or(kBeginningOfTime));
+  }
+}
+
+bool Holds::was_overtaken(const FeedReport& report) const {
+  const auto senders = feeds_.find(report.feed);
+  if (senders == feeds_.end() || !senders->second.contains(report.sender)) return false;
+  return std::ranges::any_of(senders->second.at(report.sender).holds, [&](const auto& numbered) {
+    return report.failed.contains(numbered.first) && numbered.second.times != kHoldsNothing;
+  });
 }
 
 void Holds::expire(Instant now, std::optional<Duration> timeout) {
-  std::erase_if(senders_,
-                [&](const auto& known) { return now - known.second.heard_at > known.second.patience; });
-  for (Sender& sender : std::views::values(senders_)) {
-    for (Hold& hold : std::views::values(sender.holds))
-      hold.expired |= timeout && now - hold.began_at > *timeout;
+  for (auto& [feed, senders] : feeds_) {
+    std::erase_if(senders, [&](const auto& known) {
+      return now - known.second.heard_at > kPatiencesRemembered * known.second.patience;
+    });
+    for (Sender& sender : std::views::values(senders)) {
+      sender.is_gone = now - sender.heard_at > sender.patience;
+      for (Hold& hold : std::views::values(sender.holds)) {
+        if (!sender.is_inherited) hold.has_timed_out = timeout && now - hold.timed_from > *timeout;
+      }
+    }
   }
+  std::erase_if(feeds_, [](const auto& feed) { return feed.second.empty(); });
 }
 
-HoldingSenders Holds::senders() const {
+// Writes that overlap without a gap time out together: each may be young, but the watermark waits for them no
+// longer than it would for one.
+std::optional<Timestamp> Holds::allow(std::optional<Timestamp> watermark, std::optional<Timestamp> due,
+                                      Instant now, std::optional<Duration> timeout) {
+  const Timestamp reached = watermark.value_or(kBeginningOfTime);
+  const Timestamp wanted = std::max(reached, due.value_or(kBeginningOfTime));
+  std::erase_if(due_since_, [&](const auto& since) { return since.second <= reached; });
+  for (; timeout && !due_since_.empty() && now - due_since_.front().first > *timeout; due_since_.pop_front())
+    overdue_ = due_since_.front().second;
+
+  Timestamp allowed = wanted;
+  Timestamp allowed_by_streams = wanted;
+  for_each_in_force([&](const std::string& feed, const Hold& hold) {
+    const bool times_out_with_others = feed.empty() && !hold.is_renewed;
+    const Timestamp limit = std::max({reached, hold.times.begin, times_out_with_others ? overdue_ : reached});
+    if (reached >= hold.times.end) return;
+    allowed = std::min(allowed, limit);
+    if (!hold.has_known_rows()) allowed_by_streams = std::min(allowed_by_streams, limit);
+  });
+  if (!timeout || allowed == wanted) {
+    due_since_.clear();
+    overdue_ = kBeginningOfTime;
+  } else if (due_since_.empty() || (wanted > due_since_.back().second &&
+                                    now - due_since_.back().first >= *timeout / kStepsPerTimeout)) {
+    due_since_.emplace_back(now, wanted);
+  }
+  follow_turn(allowed, allowed_by_streams, now);
+  return allowed > kBeginningOfTime ? std::optional(allowed) : std::nullopt;
+}
+
+// If every write of a busy table has a straggler, one of them is always in the watermark's way. So the move
+// takes its turn among them, as a writer does among the readers of a lock: new writes wait until the running
+// ones have ended. That is of no use while a write that is already old is still running.
+void Holds::follow_turn(Timestamp allowed, Timestamp wanted, Instant now) {
+  if (allowed >= wanted) return turn_.reset();
+  const bool is_over = turn_ && (allowed >= turn_->to || wanted < turn_->to ||
+                                 (turn_->began_at && now - *turn_->began_at >= kTurnTime));
+  if (!turn_ || is_over) turn_ = {wanted, now};
+  if (turn_->began_at || now - turn_->wanted_at < kTurnTime) return;
+  bool has_old_write = false;
+  for_each_in_force([&](const std::string& /*feed*/, const Hold& hold) {
+    has_old_write |= hold.times.begin < wanted && now - hold.heard_first_at >= kTurnTime;
+  });
+  if (!has_old_write) turn_ = {wanted, now, now};
+}
+
+bool Holds::pins(std::optional<Timestamp> watermark) const {
+  bool is_pinned = false;
+  const Timestamp reached = watermark.value_or(kBeginningOfTime);
+  for_each_in_force(
+      [&](const std::string& /*feed*/, const Hold& hold) { is_pinned |= hold.times.contains(reached); });
+  return is_pinned;
+}
+
+std::vector<Absence> Holds::passed_in(TimeRange crossed) const {
+  std::vector<Absence> passed;
+  for (const auto& [feed, senders] : feeds_) {
+    for (const Sender& sender : std::views::values(senders)) {
+      for (const Hold& hold : std::views::values(sender.holds)) {
+        if (!hold.times.overlaps(crossed) || (sender.is_gone && !hold.is_named_if_passed)) continue;
+        passed.push_back({feed.empty() ? std::string(kWrites) : feed,
+                          std::max(crossed.begin, hold.times.begin), std::min(crossed.end, hold.times.end)});
+      }
+    }
+  }
+  return passed;
+}
+
+bool Holds::any_named() const {
+  bool has_one = false;
+  for_each_in_force([&](const std::string& feed, const Hold& /*hold*/) { has_one |= !feed.empty(); });
+  return has_one;
+}
+
+HoldingSenders Holds::holding_senders(const TableOptions& options) const {
   HoldingSenders holding;
-  for (const auto& [id, sender] : senders_) {
-    if (!std::ranges::all_of(std::views::values(sender.holds), &Hold::expired)) holding[id] = sender.patience;
+  for (const auto& [feed, senders] : feeds_) {
+    for (const auto& [id, sender] : senders) {
+      for (const Hold& hold : std::views::values(sender.holds)) {
+        const bool may_hold = hold.times != kHoldsNothing ||
+                              (!feed.empty() && (options.idle_advance || hold.is_named_if_passed));
+        if (may_hold && sender.is_waited_for(hold)) holding[id] = sender.patience;
+      }
+    }
   }
   return holding;
 }
 
-bool Holds::any_named() const { return std::ranges::distance(in_force(true)) > 0; }
-
-std::optional<Timestamp> Holds::limited(std::optional<Timestamp> watermark) const {
-  for (const Hold& hold : in_force(false)) watermark = std::min(watermark, hold.limit);
-  return watermark;
+WritingSenders Holds::writing_senders() const {
+  WritingSenders writing;
+  for (const auto& [feed, senders] : feeds_) {
+    for (const auto& [id, sender] : senders) {
+      for (const Hold& hold : std::views::values(sender.holds)) {
+        const bool may_hold = hold.times != kHoldsNothing || (!feed.empty() && sender.is_waited_for(hold));
+        if (may_hold && hold.is_named_if_passed) writing[id] = feed;
+      }
+    }
+  }
+  return writing;
 }
 
 }  // namespace millrace::partition

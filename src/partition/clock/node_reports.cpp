@@ -18,10 +18,6 @@ void NodeReports::hear(const NodeReport& report, Instant now, bool is_extra) {
     std::erase_if(nodes_, [&](const auto& known) { return now - known.second.heard_at > kReportLifetime; });
   }
   nodes_[report.node] = {now, report.wall_time, report.remembered_time, is_extra};
-  if (report.boot_id != 0) {
-    const Boot told{report.boot_id, now - report.time_since_boot};
-    if (Boot& known = boots_[report.node]; known.id != told.id || told.at < known.at) known = told;
-  }
   for (const auto& [shard, through] : report.merged) merged_[shard] = through;
   slowed_.erase(report.node);
   if (!report.slowdowns.empty()) slowed_[report.node] = {now, report.slowdowns};
@@ -88,16 +84,6 @@ std::optional<ClusterTime> NodeReports::weigh_clocks(Instant now, size_t clocks)
   if (remembered != kEndOfTime) return exactly(std::clamp(remembered, cluster.earliest, cluster.latest));
   if (!cluster.is_known() && now - start_ < kReportLifetime) return std::nullopt;
   return cluster;
-}
-
-std::map<uint64_t, Duration> NodeReports::times_since_boot(std::span<const Address> nodes,
-                                                           Instant now) const {
-  std::map<uint64_t, Duration> times;
-  for (const Address& node : nodes) {
-    if (const auto boot = boots_.find(node); boot != boots_.end())
-      times[boot->second.id] = now - boot->second.at;
-  }
-  return times;
 }
 
 std::vector<PartitionId> NodeReports::unavailable(Instant now) const {

@@ -27,8 +27,6 @@ class NodeReports {
   std::optional<ClusterTime> cluster_time(Instant now, size_t clocks = 3) const;
   // Reports that were held up on their way make the cluster's time too early, but seldom all of them.
   Timestamp fastest_clock(Instant now) const { return fastest_ + (now - weighed_at_); }
-  // By boot id, for those of `nodes` that have ever reported.
-  std::map<uint64_t, Duration> times_since_boot(std::span<const Address> nodes, Instant now) const;
   std::vector<PartitionId> unavailable(Instant now) const;
   // Every partition is known to have logged a seal this late.
   Timestamp sealed_through() const;
@@ -55,10 +53,6 @@ class NodeReports {
     std::optional<Timestamp> remembered_time;
     bool is_extra;
   };
-  struct Boot {
-    uint64_t id = 0;
-    Instant at;  // At the latest, since reports take time.
-  };
   struct Partition {
     Instant led_at;
     uint32_t restated;
@@ -77,7 +71,6 @@ class NodeReports {
 
   Instant start_;
   std::map<Address, Node> nodes_;
-  std::map<Address, Boot> boots_;
   Instant swept_at_;
   Instant polled_at_;
   std::vector<Timestamp> polled_;

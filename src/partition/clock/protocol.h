@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/retired.h"
 #include "partition/clock/loss_detector.h"
 #include "partition/clock/reading.h"
 #include "partition/clock/sample.h"
@@ -23,12 +24,15 @@ struct FeedReport {
   bool active = false;
   bool leaving = false;           // Its process is about to stop, so a silence is no pause.
   std::vector<uint64_t> running;  // The requests under way, by the sender's numbers.
-  // The earliest record that each has saved, on a table that sets late records aside.
+  // Of each unnamed one whose rows are all known: the earliest of those that have no outcome and are not
+  // behind the watermark. An entry counts only if `typical` has one that is no earlier.
   std::map<uint64_t, Timestamp> earliest;
-  // On any other table: a typical time of each one's first records or of its latest, whichever is later.
+  // Of those: the latest row. Of any other, on a table that saves all late records: a typical time of its
+  // first records or of its latest, whichever is later.
   std::map<uint64_t, Timestamp> typical;
   std::map<uint64_t, Duration> ages;
-  // Of those whose input had to be held back: how long ago that last happened. The timeout runs from then.
+  // How long ago a request's timeout began again. That of a named one does with each write, and that of an
+  // unnamed one when its input has to be held back.
   std::map<uint64_t, Duration> renewed_ago;
 
   // From requests whose every row has an outcome.
@@ -41,6 +45,14 @@ struct FeedReport {
   std::optional<Duration> caught_up_ago;
   // The feed has gone on without a request that stalled, so progress up to this may pass its records.
   std::optional<Timestamp> incomplete_through;
+
+  Since<8> since_8;
+  // These three are of requests, by their numbers.
+  std::set<uint64_t> waiting;  // Their rows are all known, and none is sent before the clock agrees.
+  std::set<uint64_t> streams;  // Of a named feed: a client may have more input for them.
+  std::set<uint64_t> failed;   // Of a named feed: they have ended with rows that have no outcome.
+
+  bool has_progress() const { return (!times.empty() && !repeats) || !stated.empty() || caught_up_ago; }
 };
 
 // Stated progress that the clock did not take. The rest of the report counts.
@@ -49,6 +61,9 @@ using Refusals = std::map<Timestamp, Error>;
 struct ReportReceipt {
   bool committed = false;
   Refusals refusals;
+  Since<8> since_8;
+  std::optional<Timestamp> watermark;  // kBeginningOfTime if the table has none yet.
+  std::set<uint64_t> deferred;         // Those of FeedReport::waiting that must ask again.
 };
 
 // What a node has to say of itself.
@@ -76,8 +91,8 @@ struct NodeReport {
   std::vector<Slowdown> slowdowns;
   bool may_rest = false;  // The table is not being used there, and has no work that time alone brings.
   Since<7> since_7;
-  uint64_t boot_id = 0;
-  Duration time_since_boot{};
+  Retired<uint64_t, 8> boot_id;
+  Retired<Duration, 8> time_since_boot;
 };
 
 // From a clock that does not rest, to a node that has not reported.
@@ -242,10 +257,14 @@ struct ClockCommand {
   struct NoteEmptyTime {
     EmptyTime found;
   };
+  // Since layout 8. An operator says that the cluster's clock is right, and shows about `time`.
+  struct ConfirmTime {
+    Timestamp time;
+  };
   using Action =
       std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire, Lose,
                    NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall, ClaimPublication,
-                   NotePublished, NoteErasedWindows, HoldRecords, ReleaseRecords, NoteEmptyTime>;
+                   NotePublished, NoteErasedWindows, HoldRecords, ReleaseRecords, NoteEmptyTime, ConfirmTime>;
 
   struct Answer {
     ClockReading reading;

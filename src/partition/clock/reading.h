@@ -103,8 +103,11 @@ struct ClockReading {
   std::vector<Slowdown> slowdowns;
   bool rests = false;  // Only for followers: nothing changes until they are sent WakeFollower.
   Since<7> since_7;
-  Timestamp confirmed_time = kEndOfTime;  // What retention goes by. See ConfirmedTime.
+  Timestamp confirmed_time = kEndOfTime;  // See ConfirmedTime.
   Duration set_back{};                    // Likewise.
+
+  // False after a leap of the clocks or an outage, until a saved record or an operator confirms the time.
+  bool is_time_confirmed() const { return confirmed_time + ClusterTime::kLeapMin / 2 >= time.earliest; }
 };
 
 struct FeedStatus {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/finalized.h"
+
 namespace millrace::partition {
 namespace {
 
@@ -17,6 +19,43 @@ ClockRecord ClockRecord::from_saved(Bytes saved) {
   if (const auto [size, until] = std::exchange(record.old_hold, {0s, kBeginningOfTime}); size > 0s)
     record.shortened.push_back({{.former_size = size}, until});
   return record;
+}
+
+// The watermark moves many times a second, so an entry must not grow with what has happened in the past.
+Bytes ClockRecord::entry_for(ClockRecord next) const {
+  if (ChangeHistory& history = next.marks.restatements.changes; history == marks.restatements.changes)
+    history = {};
+  if (!is_finalized()) return to_stored(next);  // A replica of the last release would take it for whole.
+
+  Omissions& omitted = next.omissions.emplace();
+  for (const auto& [name, feed] : feeds) {
+    const auto same = next.feeds.find(name);
+    if (same == next.feeds.end()) {
+      omitted.forgotten_feeds.push_back(name);
+    } else if (same->second == feed) {
+      next.feeds.erase(same);
+    }
+  }
+  std::vector<Absence>& absences = next.marks.absences;
+  const auto first_changed = std::ranges::mismatch(absences, marks.absences).in1;
+  omitted.first_absences = static_cast<uint32_t>(first_changed - absences.begin());
+  absences.erase(absences.begin(), first_changed);
+  return to_stored(next);
+}
+
+void ClockRecord::apply(Bytes entry) {
+  ClockRecord last = std::exchange(*this, from_saved(std::move(entry)));
+  if (ChangeHistory& history = marks.restatements.changes; history.entries.empty())
+    history = std::move(last.marks.restatements.changes);
+  const std::optional<Omissions> omitted = std::exchange(omissions, std::nullopt);
+  if (!omitted) return;
+
+  for (const std::string& name : omitted->forgotten_feeds) last.feeds.erase(name);
+  for (const auto& [name, feed] : feeds) last.feeds[name] = feed;
+  feeds = std::move(last.feeds);
+  last.marks.absences.resize(std::min<size_t>(omitted->first_absences, last.marks.absences.size()));
+  std::ranges::move(marks.absences, std::back_inserter(last.marks.absences));
+  marks.absences = std::move(last.marks.absences);
 }
 
 uint32_t ClockRecord::awaited_restatement() const {

@@ -30,10 +30,7 @@ struct StatementHold {
 template <class T>
 using RecentValues = std::vector<std::pair<T, Duration>>;
 
-// When the machines of a clock's voters booted, in SteadyTime, by their boot ids.
-using BootTimes = std::map<uint64_t, Timestamp>;
-
-// All that a table clock replicates. Each log entry replaces it whole.
+// All that a table clock replicates. Each log entry replaces it, but for the large parts that are unchanged.
 struct ClockRecord {
   enum class FeedState : uint8_t { kOpen, kSilent, kClosed };
   // How a feed's records have stood to the watermark since it opened. Where late records are always saved,
@@ -48,9 +45,19 @@ struct ClockRecord {
     Since<6> since_6;
     bool is_leased = false;  // See lease_feed().
     Standing standing = Standing::kHasKeptUp;
+    Since<8> since_8;
+    std::optional<Timestamp> retired_through;  // The end of the absence that retiring it added.
 
     bool counts() const { return state == FeedState::kOpen && standing != Standing::kBehind; }
     bool operator==(const Feed&) const = default;
+  };
+
+  // Marks a log entry whose `feeds` are only those that have changed, and whose absences are only the last.
+  struct Omissions {
+    std::vector<std::string> forgotten_feeds;
+    uint32_t first_absences = 0;  // So many are as they were.
+
+    bool operator==(const Omissions&) const = default;
   };
 
   uint64_t version = 1;
@@ -69,7 +76,7 @@ struct ClockRecord {
 
   Since<3> since_3;
   HoldingSenders holding_senders;
-  std::optional<Timestamp> believed_time;  // With a retention: see ConfirmedTime.
+  std::optional<Timestamp> believed_time;  // See ConfirmedTime.
   Retired<Duration, 6> doubted_for;
   Retired<std::pair<std::optional<Timestamp>, Duration>, 6> publishing;
   Timestamp outlived_before = kBeginningOfTime;  // See ClockCommand::NoteOutlived.
@@ -103,9 +110,16 @@ struct ClockRecord {
   std::map<Timestamp, uint32_t> change_holds;
   std::optional<Timestamp> deleted_before;  // Just past the newest deleted record, if the cutoff is further.
   Duration set_back{};                      // With `believed_time`.
-  BootTimes boot_times;                     // If the clock never rests.
+  Retired<std::map<uint64_t, Timestamp>, 8> boot_times;
+
+  Since<8> since_8;
+  WritingSenders writing_senders;
+  std::optional<Omissions> omissions;
 
   static ClockRecord from_saved(Bytes saved);
+  // The log entry that makes `next` of this record, and its application.
+  Bytes entry_for(ClockRecord next) const;
+  void apply(Bytes entry);
 
   // The last of `change_holds`, or zero.
   uint32_t awaited_restatement() const;
@@ -131,7 +145,6 @@ struct Moment {
   bool catalog_is_confirmed = true;         // Since this node began to lead the clock.
   Timestamp unchanged_before = kEndOfTime;  // See NodeReports, also for the next.
   std::optional<Epoch> without_late_records;
-  std::map<uint64_t, Duration> times_since_boot;  // Of the voters' machines, by their boot ids.
 
   bool knows_time() const { return cluster_time > kBeginningOfTime; }
 };

@@ -16,9 +16,9 @@ namespace {
 constexpr Duration kFollowPeriod = 500ms;
 // Every node reports several times in this, and what the partitions have reached is recorded.
 constexpr Duration kRestAfter = 3s;
+// A clock that rests logs the time this often, or its next leader would take the rest for an outage.
+constexpr Duration kRestingPeriod = ClusterTime::kLeapMin / 3;
 constexpr size_t kHoldingFeedsNamed = 8;
-// In the place of a feed's name.
-constexpr std::string_view kWrites = "(unnamed write or transaction)";
 
 // Each move of the watermark costs a log entry here, a message to each node and a seal in each partition, so
 // a larger table moves it less often.
@@ -66,10 +66,7 @@ void ClockReplica::destroy(lsm::TrashBatch& trash) {
 }
 
 Bytes ClockReplica::apply(consensus::LogIndex /*index*/, Bytes command) {
-  ChangeHistory history = std::move(committed_.marks.restatements.changes);
-  load(std::move(command));
-  if (ChangeHistory& logged = committed_.marks.restatements.changes; logged.entries.empty())
-    logged = std::move(history);
+  committed_.apply(std::move(command));
   changed_.notify();
   return {};
 }
@@ -153,13 +150,10 @@ Task<> ClockReplica::keep_time() {
     ClockRecord record = term.timekeeper.record();
     record.version = std::max(record.version, committed_.version);
     const bool moves = record.marks != committed_.marks || record.event_time != committed_.event_time;
-    if (record != committed_) {
+    // Before an upgrade is finalized, it may differ only in fields that are not logged.
+    if (moves || (record != committed_ && to_stored(record).view() != to_stored(committed_).view())) {
       if (moves) ++record.version;
-      // It is most of the record and seldom changes, so apply() keeps it where an entry has none.
-      if (ChangeHistory& history = record.marks.restatements.changes;
-          history == committed_.marks.restatements.changes)
-        history = {};
-      if (!co_await group_->propose(to_stored(record))) continue;
+      if (!co_await group_->propose(committed_.entry_for(std::move(record)))) continue;
     }
     term.rounds_ended = round;
     progress_.notify();
@@ -168,10 +162,20 @@ Task<> ClockReplica::keep_time() {
       resting.time = {};
       resting.rests = true;
       ++runtime_.metrics()["clock_rests_total"];
-      while (term.resting_reading) co_await news_.wait();
+      co_await rest(term);
     }
     // Or callers that poll would keep every node of a large cluster busy.
     if (moves) co_await sleep(runtime_, began_at + cost_of_move(*table_) / 4 - runtime_.now());
+  }
+}
+
+Task<> ClockReplica::rest(Term& term) {
+  for (Instant due = runtime_.now() + kRestingPeriod; term.resting_reading;) {
+    if (co_await news_.wait_until(due)) continue;
+    due = runtime_.now() + kRestingPeriod;
+    ClockRecord record = committed_;
+    record.believed_time = term.timekeeper.carried_time(runtime_.now());
+    std::ignore = co_await group_->propose(committed_.entry_for(std::move(record)));
   }
 }
 
@@ -236,8 +240,6 @@ std::optional<Moment> ClockReplica::moment() const {
   // After a pause, every report may be from before it. This node's own clock is never held up.
   const Timestamp fastest =
       std::max({term_->node_reports.fastest_clock(now), runtime_.wall_time(), time->earliest});
-  auto times_since_boot = term_->node_reports.times_since_boot(group_->group().members().voters, now);
-  times_since_boot[runtime_.disk().boot_id()] = runtime_.time_since_boot();
   return Moment{.now = now,
                 .cluster_time = time->earliest,
                 .options = options(),
@@ -251,8 +253,7 @@ std::optional<Moment> ClockReplica::moment() const {
                 .saves_windows = table_->rollup.has_value(),
                 .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at,
                 .unchanged_before = term_->node_reports.unchanged_before(table_->epoch),
-                .without_late_records = term_->node_reports.without_late_records(),
-                .times_since_boot = std::move(times_since_boot)};
+                .without_late_records = term_->node_reports.without_late_records()};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {
@@ -267,7 +268,7 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
   ClockReading reading{
       committed_.version, committed_.marks, committed_.event_time,
       term_->node_reports.cluster_time(runtime_.now(), clocks_expected()).value_or(ClusterTime{})};
-  if (term_->timekeeper.waits_for_writes()) reading.holding_feeds.emplace_back(kWrites);
+  if (term_->timekeeper.waits_for_writes()) reading.holding_feeds.emplace_back(Holds::kWrites);
   for (const auto& [name, feed] : committed_.feeds) {
     if (committed_.holds_watermark(feed)) reading.holding_feeds.push_back(name);
     if (reading.holding_feeds.size() == kHoldingFeedsNamed) break;
@@ -285,13 +286,18 @@ Task<ReportFeed::Reply> ClockReplica::serve(ReportFeed request) {
   const std::optional<Moment> now = co_await await_moment(term);
   if (!now) co_return redirect<ReportFeed::Reply>();
   const FeedReport& report = request.report;
-  Refusals refusals = term->timekeeper.hear(report, *now);
+  ReportReceipt receipt = term->timekeeper.hear(report, *now);
   if (!std::exchange(term->has_news, true)) news_.notify();
 
   // A sender starts writing on this answer, so the next leader must know to wait for it.
-  const bool durable = request.durable || (report.opens && !committed_.is_open(report.feed));
-  if (durable && !co_await commit_soon(term)) co_return redirect<ReportFeed::Reply>();
-  co_return ReportFeed::Reply{ReportReceipt{durable, std::move(refusals)}};
+  const bool opens = report.opens && !committed_.is_open(report.feed);
+  // Nor may the next leader take a write that was answered for one that is running, and name it in finals.
+  const bool ends_logged_writes = report.running.empty() && group_->group().has_room() &&
+                                  (committed_.writing_senders.contains(report.sender) ||
+                                   term->timekeeper.record().writing_senders.contains(report.sender));
+  receipt.committed = request.durable || opens || ends_logged_writes;
+  if (receipt.committed && !co_await commit_soon(term)) co_return redirect<ReportFeed::Reply>();
+  co_return ReportFeed::Reply{std::move(receipt)};
 }
 
 Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
@@ -369,7 +375,8 @@ Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {
     if (feed != answer.feeds.end() && feed->feed == slowdown.feed) feed->slowdown = slowdown;
   }
   if (term->timekeeper.waits_for_writes())
-    answer.feeds.push_back({.feed = std::string(kWrites), .state = "writing", .holds_watermark = true});
+    answer.feeds.push_back(
+        {.feed = std::string(Holds::kWrites), .state = "writing", .holds_watermark = true});
   co_return ClockCommand::Reply{std::move(answer)};
 }
 

@@ -55,6 +55,7 @@ class ClockReplica : private consensus::SmallMachine {
   void on_leading(bool leading) override;
 
   Task<> keep_time();
+  Task<> rest(Term& term);
   Task<bool> report_loss();
   // Each gives nothing, or false, if `term` ends first.
   Task<std::optional<Moment>> await_moment(std::shared_ptr<Term> term);

@@ -52,12 +52,8 @@ std::optional<T> published_value(RecentValues<T>& lately, T latest, Duration ste
 
 }  // namespace
 
-Retention::Retention(ClockRecord& record, Instant now)
-    : record_(record),
-      cutoff_(record),
-      began_at_(now),
-      expired_at_(now),
-      time_(record.believed_time, now, record.set_back) {}
+Retention::Retention(ClockRecord& record, const ConfirmedTime& time, Instant now)
+    : record_(record), cutoff_(record), began_at_(now), expired_at_(now), time_(time) {}
 
 void Retention::hear_of_node(const NodeReport& report) {
   follow_views(report.views);
@@ -187,9 +183,6 @@ Timestamp Retention::lately_restated_from(Duration step) {
 
 void Retention::advance(const Moment& moment) {
   review_dropped_view(moment);
-  time_.advance(moment);
-  record_.believed_time = moment.options.retention ? time_.to_record() : std::nullopt;
-  if (moment.time_is_sure) record_.set_back = record_.believed_time ? time_.set_back(moment) : 0s;
   const std::optional<Duration> retention = moment.options.deletes_after();
   Timestamp due = retention && moment.knows_time() ? time_.at(moment) - *retention : kBeginningOfTime;
   ClockState& marks = record_.marks;

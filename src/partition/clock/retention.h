@@ -10,15 +10,12 @@ namespace millrace::partition {
 // A part of Timekeeper, which describes the calls that they share.
 class Retention {
  public:
-  Retention(ClockRecord& record, Instant now);
+  Retention(ClockRecord& record, const ConfirmedTime& time, Instant now);
 
-  void hear(const FeedReport& report) { time_.hear(report); }
   void hear_of_node(const NodeReport& report);
   void follow_views(const ViewDemands& views);
   void advance(const Moment& moment);
   std::string held_by(const Moment& moment) const;
-  Timestamp confirmed_time(const Moment& moment) const { return time_.at(moment); }
-  Duration set_back(const Moment& moment) const { return time_.set_back(moment); }
 
   void apply(const ClockCommand::FollowViews& command, const Moment& /*moment*/) {
     follow_views(command.views);
@@ -57,7 +54,7 @@ class Retention {
   Cutoff cutoff_;
   Instant began_at_;
   Instant expired_at_;
-  ConfirmedTime time_;
+  const ConfirmedTime& time_;
   std::string holding_publication_;
   bool waits_for_subscribers_ = false;  // To get a restatement.
 };

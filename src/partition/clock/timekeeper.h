@@ -17,8 +17,8 @@ class Timekeeper {
   Restatements& restatements() { return restatements_; }
 
   // Both throw Error on a request that is refused whole.
-  Refusals hear(const FeedReport& report, const Moment& moment) {
-    retention_.hear(report);
+  ReportReceipt hear(const FeedReport& report, const Moment& moment) {
+    time_->hear(report);
     return watermark_.hear(report, moment);
   }
   void perform(const ClockCommand::Action& action, const Moment& moment);
@@ -31,11 +31,17 @@ class Timekeeper {
   bool waits_for_writes() const { return watermark_.waits_for_writes(); }
   // These are as in ClockReading.
   std::string retention_held_by(const Moment& moment) const { return retention_.held_by(moment); }
-  Timestamp confirmed_time(const Moment& moment) const { return retention_.confirmed_time(moment); }
-  Duration set_back(const Moment& moment) const { return retention_.set_back(moment); }
+  Timestamp confirmed_time(const Moment& moment) const { return time_->at(moment); }
+  Duration set_back(const Moment& moment) const { return time_->set_back(moment); }
+  std::optional<Timestamp> carried_time(Instant now) const { return time_->carried_to(now); }
 
  private:
-  std::unique_ptr<ClockRecord> record_;  // The parts refer to it, also after a move.
+  void record_time(const Moment& moment);
+
+  // The parts refer to these two, also after a move.
+  std::unique_ptr<ClockRecord> record_;
+  std::unique_ptr<ConfirmedTime> time_;
+  std::optional<Timestamp> timed_watermark_;  // As it was when the time was last recorded.
   Watermark watermark_;
   Retention retention_;
   Restatements restatements_;

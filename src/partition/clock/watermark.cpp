@@ -12,7 +12,7 @@ using Standing = ClockRecord::Standing;
 // The newest holds may not have been replicated, so a new leader gives senders this long to renew them.
 constexpr Duration kHoldRenewal = 600ms;
 // Longer than a delayed report can take, which would open a forgotten feed anew.
-constexpr Duration kClosedLeaseKept = 10min;
+constexpr Duration kCloseRemembered = 10min;
 
 // An empty time is before every other, so std::max never moves back and std::min waits for a first word.
 void raise(std::optional<Timestamp>& time, std::optional<Timestamp> to) { time = std::max(time, to); }
@@ -47,25 +47,23 @@ void merge_old(std::vector<Absence>& absences) {
 
 }  // namespace
 
-Watermark::Watermark(ClockRecord& record, Instant now)
+Watermark::Watermark(ClockRecord& record, const ConfirmedTime& time, Instant now)
     : record_(record),
-      present_(record.boot_times, now),
+      present_(time),
       holds_renewed_at_(record_.unnamed ? now + kHoldRenewal : now),
-      holds_(record_.holding_senders, now),
+      holds_(record_.holding_senders, record_.writing_senders, now),
       delivered_at_(now) {
   for (const auto& [name, feed] : record_.feeds) {
     if (feed.is_leased && feed.state != FeedState::kClosed) lease_renewed_at_[name] = now;
     if (name.starts_with(kStandInPrefix) && feed.state == FeedState::kOpen) stand_in_left_at_[name] = now;
   }
+  forget_closed_feeds(now);
 }
 
 void Watermark::advance(const Moment& moment) {
-  present_.advance(moment);
-  // After a rest, the next leader would doubt a leap that has long been believed.
-  const bool never_rests = !record_.longest_view.empty() || moment.options.idle_advance;
-  if (!never_rests) record_.boot_times.clear();
   holds_.expire(moment.now, moment.options.feed_timeout);
-  record_.holding_senders = holds_.senders();
+  record_.holding_senders = holds_.holding_senders(moment.options);
+  record_.writing_senders = holds_.writing_senders();
   end_leases(moment.now);
   for (ClockRecord::Feed& feed : std::views::values(record_.feeds)) {
     if (moment.options.allowed_lateness && feed.standing == Standing::kBehind)
@@ -74,32 +72,69 @@ void Watermark::advance(const Moment& moment) {
   follow_feeds(moment);
 }
 
-Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
-  present_.hear(report, moment);
+ReportReceipt Watermark::hear(const FeedReport& report, const Moment& moment) {
+  ReportReceipt receipt;
+  if (take_word(report, moment)) {
+    receipt.deferred = hear_of_writes(report, moment);
+    receipt.refusals = hear_of_progress(report, moment);
+  } else if (const auto known = record_.feeds.find(report.feed);
+             known != record_.feeds.end() && known->second.state == FeedState::kSilent) {
+    hear_of_writes(report, moment);  // Another sender may yet wake the feed, and pass them.
+  }
+  // The next write may begin before the next round, and so may the one after it.
+  if ((was_held_ || waits_for_writes_) && report.feed.empty() && !holds_.pins(record_.marks.watermark))
+    follow_feeds(moment);
+  receipt.watermark = record_.marks.watermark.value_or(kBeginningOfTime);
+  return receipt;
+}
+
+// Opens the report's feed if need be. Returns false if the report is out of date, or does not wake its feed.
+bool Watermark::take_word(const FeedReport& report, const Moment& moment) {
+  if (report.feed.empty()) {
+    if (!record_.unnamed) record_.unnamed = ClockRecord::Feed{};
+    return true;
+  }
   if (const auto lease = lease_renewed_at_.find(report.feed); lease != lease_renewed_at_.end())
     lease->second = moment.now;
+  const auto known = record_.feeds.find(report.feed);
   // The sender was only paused or cut off.
-  if (const auto known = record_.feeds.find(report.feed);
-      report.active && known != record_.feeds.end() && known->second.is_leased && known->second.is_retired)
+  if (report.active && known != record_.feeds.end() && known->second.is_leased && known->second.is_retired)
     open(report.feed, moment.now);
   // A report can be overtaken by the close that follows its requests.
   if (const auto closed = closed_at_.find(report.feed);
       closed != closed_at_.end() && moment.now - report.opened_ago < closed->second)
-    return {};
-  if (report.feed.empty() || moment.options.idle_advance)
-    holds_.hear(report, moment.now, record_.marks.watermark,
-                report.feed.empty() ? least_progress() : std::nullopt);
+    return false;
+  if (!report.opens) {
+    // A feed that is unknown may have been closed and forgotten, or its opening may have been lost.
+    if (known == record_.feeds.end()) {
+      if (closed_at_.contains(report.feed) || (!report.active && !report.has_progress())) return false;
+    } else if (const FeedState state = known->second.state;
+               state == FeedState::kClosed || (state == FeedState::kSilent && !report.active)) {
+      return false;
+    }
+  }
+  open(report.feed, moment.now);
+  judge_standing(report, moment);
+  return true;
+}
+
+std::set<uint64_t> Watermark::hear_of_writes(const FeedReport& report, const Moment& moment) {
+  std::optional<Timestamp> history_before = record_.marks.watermark;
   if (report.feed.empty()) {
-    if (!record_.unnamed) record_.unnamed = ClockRecord::Feed{};
-  } else if (const auto known = record_.feeds.find(report.feed);
-             !report.opens && known != record_.feeds.end()) {
-    const FeedState state = known->second.state;
-    if (state == FeedState::kClosed || (state == FeedState::kSilent && !report.active)) return {};
+    // A stream that the watermark is passing has not become a load of history by that.
+    for (const Absence& absence : record_.marks.absences) {
+      if (absence.through == record_.marks.watermark && absence.feed == Holds::kWrites)
+        history_before = absence.after;
+    }
+  } else if (const ClockRecord::Feed& feed = record_.feeds.at(report.feed); feed.counts()) {
+    if (!report.failed.empty() && holds_.was_overtaken(report) && feed.progress)
+      add_ended_absence({report.feed, record_.marks.watermark.value_or(kBeginningOfTime), *feed.progress});
+    if (report.has_progress()) holds_.note_progress(report, feed.progress);
   }
-  if (!report.feed.empty()) {
-    open(report.feed, moment.now);
-    judge_standing(report, moment);
-  }
+  return holds_.hear(report, moment.now, moment.options, history_before);
+}
+
+Refusals Watermark::hear_of_progress(const FeedReport& report, const Moment& moment) {
   Activity& activity = activity_[report.feed];
 
   if (report.active || report.opens) {
@@ -128,8 +163,6 @@ Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
       refusals.emplace(stated, allowed.error());
     }
   }
-  // The next write may begin before the next round, and so may the one after it.
-  if (was_held_ && report.feed.empty() && holds_.limited(kEndOfTime)) follow_feeds(moment);
   return refusals;
 }
 
@@ -154,7 +187,7 @@ void Watermark::judge_standing(const FeedReport& report, const Moment& moment) {
 // Every step of progress that passes a stalled request is marked here, so the mark ends where that does.
 void Watermark::raise_progress(const std::string& name, Timestamp to,
                                std::optional<Timestamp> incomplete_through) {
-  if (incomplete_through && !name.empty()) extend_absence(name, std::min(to, *incomplete_through));
+  if (incomplete_through && !name.empty()) mark_incomplete(name, std::min(to, *incomplete_through));
   raise((name.empty() ? *record_.unnamed : record_.feeds.at(name)).progress, to);
 }
 
@@ -168,7 +201,6 @@ void Watermark::follow_median(const std::string& name, Timestamp median, const M
 void Watermark::open(const std::string& name, Instant now) {
   if (!record_.feeds.contains(name) && record_.feeds.size() >= kFeedsMax) {
     std::erase_if(record_.feeds, [](const auto& feed) { return feed.second.state == FeedState::kClosed; });
-    closed_at_.clear();
     if (record_.feeds.size() >= kFeedsMax) {
       throw Error(sqlstate::kLimitExceeded, "a table may have {} feeds that are not closed", kFeedsMax);
     }
@@ -211,16 +243,25 @@ void Watermark::add_absences(const std::vector<std::string>& names, Timestamp th
   merge_old(absences);
 }
 
-void Watermark::extend_absence(const std::string& name, Timestamp through) {
-  const Timestamp after = absent_after(name);
-  for (Absence& absence : record_.marks.absences) {
-    if (absence.feed != name || absence.after > after || absence.through < after ||
-        absence.through == kEndOfTime)
+// It joins one of the same name that it touches, so that a feed or write which stays absent has only one.
+void Watermark::add_ended_absence(Absence absence) {
+  if (absence.after >= absence.through) return;
+  std::vector<Absence>& absences = record_.marks.absences;
+  for (Absence& known : std::views::reverse(absences)) {
+    if (known.feed != absence.feed || known.after > absence.through || known.through < absence.after ||
+        known.through == kEndOfTime)
       continue;
-    absence.through = std::max(absence.through, through);
+    known.after = std::min(known.after, absence.after);
+    known.through = std::max(known.through, absence.through);
     return;
   }
-  add_absences({name}, through);
+  absences.push_back(std::move(absence));
+  merge_old(absences);
+}
+
+void Watermark::mark_incomplete(const std::string& name, Timestamp through) {
+  if (record_.feeds.at(name).standing != Standing::kBehind)
+    add_ended_absence({name, absent_after(name), through});
 }
 
 void Watermark::end_absences(const std::function<bool(const Absence&)>& is_back) {
@@ -232,11 +273,14 @@ void Watermark::end_absences(const std::function<bool(const Absence&)>& is_back)
   std::erase_if(absences, [](const Absence& absence) { return absence.through <= absence.after; });
 }
 
-// Unless the feed was retired, one that has its end already is of a stalled request, and stays.
+// An absence that has an end is of records that were passed or lost, and stays, unless retiring added it.
 void Watermark::end_absences_of(const std::string& name) {
-  const bool was_retired = std::exchange(record_.feeds.at(name).is_retired, false);
+  ClockRecord::Feed& feed = record_.feeds.at(name);
+  const bool was_retired = std::exchange(feed.is_retired, false);
+  const std::optional<Timestamp> retired_through = std::exchange(feed.retired_through, std::nullopt);
   end_absences([&](const Absence& absence) {
-    return absence.feed == name && (was_retired || absence.through == kEndOfTime);
+    const bool is_of_retiring = was_retired && absence.through == retired_through.value_or(absence.through);
+    return absence.feed == name && (is_of_retiring || absence.through == kEndOfTime);
   });
 }
 
@@ -253,6 +297,8 @@ void Watermark::move_watermark(std::optional<Timestamp> to) {
     if (feed.counts() && feed.progress < to) passed.push_back(name);
   }
   add_absences(passed);
+  for (Absence& absence : holds_.passed_in({record_.marks.watermark.value_or(kBeginningOfTime), *to}))
+    add_ended_absence(std::move(absence));
   record_.marks.watermark = to;
 }
 
@@ -275,17 +321,24 @@ void Watermark::apply(const ClockCommand::OpenFeed& command, const Moment& momen
   if (!command.is_leased) return;
   record_.feeds.at(command.feed).is_leased = true;
   lease_renewed_at_[command.feed] = moment.now;
-  forget_old_leases(moment.now);
 }
 
-// Their names never return, and every entry of the clock's log would carry them.
-void Watermark::forget_old_leases(Instant now) {
-  std::erase_if(record_.feeds, [&](const auto& named) {
-    const auto& [name, feed] = named;
-    if (!feed.is_leased || feed.state != FeedState::kClosed) return false;
-    if (now - closed_at_.try_emplace(name, now).first->second < kClosedLeaseKept) return false;
-    closed_at_.erase(name);
-    return true;
+// Jobs may each have a name that never returns, and every round of the clock looks at all feeds.
+void Watermark::forget_closed_feeds(Instant now) {
+  std::vector<std::pair<Instant, std::string_view>> closed;
+  for (const auto& [name, feed] : record_.feeds) {
+    // The return of a retired feed ends its absence, so it stays while that lasts.
+    if (feed.state != FeedState::kClosed || feed.retired_through > record_.marks.watermark) continue;
+    const auto at = closed_at_.find(name);
+    closed.emplace_back(at == closed_at_.end() ? Instant::min() : at->second, name);
+  }
+  std::ranges::sort(closed, std::greater());
+  for (const auto& [at, name] : closed | std::views::drop(kClosedFeedsKept))
+    record_.feeds.erase(std::string(name));
+  if (now - closes_swept_at_ < kCloseRemembered) return;
+  closes_swept_at_ = now;
+  std::erase_if(closed_at_, [&](const auto& close) {
+    return now - close.second > kCloseRemembered && !record_.feeds.contains(close.first);
   });
 }
 
@@ -308,22 +361,28 @@ void Watermark::apply(const ClockCommand::CloseFeed& command, const Moment& mome
   if (record_.is_open(command.feed)) raise(record_.reached_by_closed, least_progress());
   close(command.feed, moment.now);
   end_absences_of(command.feed);
+  forget_closed_feeds(moment.now);
 }
 
 // Returns whether any was not closed yet.
 bool Watermark::retire(const std::vector<std::string>& names, Instant now) {
+  const Timestamp through = record_.event_time.value_or(kBeginningOfTime);
   std::set<std::string> retired;
   for (const std::string& name : names) {
     const auto known = record_.feeds.find(name);
     if (known == record_.feeds.end() || known->second.state == FeedState::kClosed) continue;
     close(name, now);
     known->second.is_retired = true;
+    known->second.retired_through = through;
     retired.insert(name);
   }
   if (retired.empty()) return false;
-  end_absences([&](const Absence& absence) { return retired.contains(absence.feed); });
+  end_absences([&](const Absence& absence) {
+    return absence.through == kEndOfTime && retired.contains(absence.feed);
+  });
   // Other feeds may now take the watermark over records that these had yet to send.
-  add_absences({retired.begin(), retired.end()}, record_.event_time.value_or(kBeginningOfTime));
+  add_absences({retired.begin(), retired.end()}, through);
+  forget_closed_feeds(now);
   return true;
 }
 
@@ -359,6 +418,7 @@ void Watermark::close(const std::string& name, Instant now) {
   record_.feeds.at(name).state = FeedState::kClosed;
   activity_.erase(name);
   with_new_times_.erase(name);
+  holds_.forget(name);
 }
 
 // A load with too few records for a median of its own takes one together with the loads before it.
@@ -384,7 +444,7 @@ void Watermark::defer_last_median(const std::string& name, const Moment& moment)
 }
 
 void Watermark::follow_feeds(const Moment& moment) {
-  was_held_ = !holds_.limited(kEndOfTime);
+  was_held_ = holds_.pins(record_.marks.watermark);
   give_up_on_stand_ins(moment);
   std::optional<Timestamp> watermark;
   if (moment.partitions_available) {
@@ -398,8 +458,10 @@ void Watermark::follow_feeds(const Moment& moment) {
     }
   }
   raise(watermark, least_progress());
-  if (moment.now >= holds_renewed_at_) move_watermark(holds_.limited(watermark));
-  waits_for_writes_ = std::max(holds_.limited(watermark), record_.marks.watermark) < watermark;
+  const std::optional<Timestamp> allowed =
+      holds_.allow(record_.marks.watermark, watermark, moment.now, moment.options.feed_timeout);
+  if (moment.now >= holds_renewed_at_) move_watermark(allowed);
+  waits_for_writes_ = allowed < watermark;
 }
 
 void Watermark::take_median(const std::string& name, const Moment& moment) {

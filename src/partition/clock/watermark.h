@@ -12,15 +12,17 @@ namespace millrace::partition {
 class Watermark {
  public:
   static constexpr size_t kFeedsMax = 20'000;
+  // Those that were closed earlier are forgotten.
+  static constexpr size_t kClosedFeedsKept = 100;
   // Of those that have an end. Beyond that, the older half are merged.
   static constexpr size_t kAbsencesMax = 4'000;
   // The name in an absence that stands for many feeds.
   static constexpr std::string_view kOtherFeeds = "(other feeds)";
   static constexpr Duration kLease = 30s;
 
-  Watermark(ClockRecord& record, Instant now);
+  Watermark(ClockRecord& record, const ConfirmedTime& time, Instant now);
 
-  Refusals hear(const FeedReport& report, const Moment& moment);
+  ReportReceipt hear(const FeedReport& report, const Moment& moment);
   void advance(const Moment& moment);
   bool waits_for_writes() const { return waits_for_writes_; }
 
@@ -39,6 +41,9 @@ class Watermark {
     std::optional<Instant> passed_stalled_at;  // When times last came from beyond a stalled request.
   };
 
+  bool take_word(const FeedReport& report, const Moment& moment);
+  std::set<uint64_t> hear_of_writes(const FeedReport& report, const Moment& moment);
+  Refusals hear_of_progress(const FeedReport& report, const Moment& moment);
   void open(const std::string& name, Instant now);
   void judge_standing(const FeedReport& report, const Moment& moment);
   void raise_progress(const std::string& name, Timestamp to, std::optional<Timestamp> incomplete_through);
@@ -46,13 +51,14 @@ class Watermark {
   void close(const std::string& name, Instant now);
   bool retire(const std::vector<std::string>& names, Instant now);
   void end_leases(Instant now);
-  void forget_old_leases(Instant now);
+  void forget_closed_feeds(Instant now);
   bool take_small_load(const std::string& name, const Moment& moment);
   void defer_last_median(const std::string& name, const Moment& moment);
   void follow_feeds(const Moment& moment);
   void move_watermark(std::optional<Timestamp> to);
   void add_absences(const std::vector<std::string>& names, Timestamp through = kEndOfTime);
-  void extend_absence(const std::string& name, Timestamp through);
+  void add_ended_absence(Absence absence);
+  void mark_incomplete(const std::string& name, Timestamp through);
   Timestamp absent_after(const std::string& name) const;
   void end_absences(const std::function<bool(const Absence&)>& is_back);
   void end_absences_of(const std::string& name);
@@ -63,11 +69,12 @@ class Watermark {
   std::optional<Timestamp> least_progress() const;
 
   ClockRecord& record_;
-  SteadyTime present_;
+  const ConfirmedTime& present_;
   Instant holds_renewed_at_;
   std::map<std::string, Activity> activity_;
   std::set<std::string> with_new_times_;
-  std::map<std::string, Instant> closed_at_;
+  std::map<std::string, Instant> closed_at_;  // Also of feeds that were lately forgotten.
+  Instant closes_swept_at_;
   std::map<std::string, Instant> lease_renewed_at_;  // Of the leased feeds that are not closed.
   std::map<std::string, Instant> stand_in_left_at_;  // Of the open ones that no load has taken up.
   // Where the last ones that timed out had held the watermark, and since when.

@@ -367,6 +367,12 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   submit(id, std::exchange(write, nullptr), partitions);
   Outcomes outcomes = co_await answer;
   if (outcomes.is_fenced) throw Error(WriteRows::kFenced, "a newer writer has taken over");
+  if (outcomes.meets_misdated_erasure) {
+    throw Error(kTimeInDoubt,
+                "a key of these rows has an erasure that is dated in the future, so its rows were not saved; "
+                "once the nodes' clocks are right, an administrator must CALL redate_erasures('{}', time)",
+                table()->name);
+  }
   const OutcomeCounts counts = count_outcomes(outcomes.of_rows);
   if (is_edit)
     context_.runtime.metrics()["records_edited_total"] += counts[std::to_underlying(Outcome::kCorrected)];

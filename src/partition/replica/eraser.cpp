@@ -7,7 +7,6 @@
 #include "column/flags.h"
 #include "lsm/erasure.h"
 #include "lsm/rows/logged_rows.h"
-#include "partition/clock/confirmed_time.h"
 #include "partition/replica/colocated_leaders.h"
 #include "partition/replica/colocated_store.h"
 
@@ -28,16 +27,20 @@ bool lacks_memory(const lsm::Scheduler& scheduler) {
   return !scheduler.has_room() && scheduler.has_disk_room();
 }
 
-// For the rules that claim to have been made well after `now`.
-Batch redating_rules(const TableDef& table, const lsm::Snapshot& records, Timestamp now) {
+// They give the date `right` to the rules that claim to have been made well after `now`.
+Batch redating_rules(const TableDef& table, const lsm::Snapshot& records, Timestamp now, Timestamp right) {
   const Batch receipts = lsm::receipts_of(records);
   const Batch key = dummy_keys(table, 1);
   BatchBuilder rules(lsm::RuleTerms::after(types_of(key)));
-  std::set<Timestamp> times;
+  std::set<Timestamp> done;
   for (size_t row = 0; row < receipts.rows; ++row) {
-    const Timestamp made_at = lsm::RuleTerms::of(receipts, row).made_at;
-    if (made_at > now + ConfirmedTime::kLeapMin && times.insert(made_at).second)
-      lsm::RuleTerms::redating(made_at, now).add_with_key(rules, key, 0);
+    if (const lsm::RuleTerms rule = lsm::RuleTerms::of(receipts, row); rule.redates())
+      done.insert(rule.made_at);
+  }
+  for (size_t row = 0; row < receipts.rows; ++row) {
+    const lsm::RuleTerms rule = lsm::RuleTerms::of(receipts, row);
+    if (earliest_date_of(rule, table) > now + ClusterTime::kLeapMin && done.insert(rule.made_at).second)
+      lsm::RuleTerms::redating(rule.made_at, right).add_with_key(rules, key, 0);
   }
   return rules.view();
 }
@@ -84,8 +87,8 @@ Batch without_stored_keys(const Batch& receipts, const TableDef& dimension, cons
 }
 
 // The keys that a leader refuses, and those that must wait.
-std::pair<lsm::ErasedKeys, lsm::ErasedKeys> in_force(const TableDef& table, const lsm::Snapshot& records,
-                                                     lsm::Position purged_through) {
+std::pair<DatedReceipts, lsm::ErasedKeys> in_force(const TableDef& table, const lsm::Snapshot& records,
+                                                   lsm::Position purged_through, Timestamp now) {
   const Batch logged = lsm::receipts_of(records);
   const Batch receipts = lsm::Redating(logged).applied_to(logged);
   Rows erased;
@@ -98,8 +101,8 @@ std::pair<lsm::ErasedKeys, lsm::ErasedKeys> in_force(const TableDef& table, cons
     if (rule.position > purged_through && rule.times != lsm::RuleTerms::of(logged, row).times)
       lapsing.push_back(row);
   }
-  std::pair both(lsm::ErasedKeys{table.erasure_secret}, lsm::ErasedKeys{table.erasure_secret});
-  both.first.add(receipts.take(erased));
+  std::pair both(DatedReceipts(table.erasure_secret), lsm::ErasedKeys{table.erasure_secret});
+  both.first.add(receipts.take(erased), table, now);
   both.second.add(logged.take(lapsing));
   return both;
 }
@@ -116,9 +119,9 @@ Eraser::Eraser(TableContext& context, Leader& leader, Store& store, const Coloca
       store_(store),
       columns_(context.table->rollup ? lsm::rules_of(store.records().disk_snapshot()).shape().key
                                      : context.table->hash_key),
-      erased_(context.table->erasure_secret),
-      erasing_(erased_),
-      lapsing_(erased_),
+      receipts_(context.table->erasure_secret),
+      erasing_(context.table->erasure_secret),
+      lapsing_(context.table->erasure_secret),
       through_(through),
       charge_(context.runtime.memory()),
       turn_(context.runtime, 1) {
@@ -172,12 +175,14 @@ Task<> Eraser::read_receipts() {
   for (;; co_await sleep(context_.runtime, 100ms)) {
     try {
       const Batch inherited = co_await read_inherited();
-      std::tie(erased_, lapsing_) =
+      const ClusterTime time = context_.clock->time();
+      const Timestamp now = time.is_sure() ? time.earliest : kEndOfTime;
+      std::tie(receipts_, lapsing_) =
           co_await offload(context_.runtime, Priority::kIntake,
                            [table = context_.table, records = store_.records().disk_snapshot(),
-                            purged = store_.header().erasures.purged_through, inherited] {
-                             auto keys = in_force(*table, records, purged);
-                             if (inherited.rows > 0) keys.first.add(inherited);
+                            purged = store_.header().erasures.purged_through, inherited, now] {
+                             auto keys = in_force(*table, records, purged, now);
+                             if (inherited.rows > 0) keys.first.add(inherited, *table, now);
                              return keys;
                            });
       break;
@@ -187,7 +192,13 @@ Task<> Eraser::read_receipts() {
     }
   }
   follow_secret();
-  charge_.set(erased_.memory_bytes());
+  charge_.set(receipts_.erased.memory_bytes());
+}
+
+Task<> Eraser::read_receipts_again() {
+  const Semaphore::Permit turn = co_await turn_.acquire();
+  co_await read_receipts();
+  is_reading_again_ = false;
 }
 
 void Eraser::follow_clock() {
@@ -204,26 +215,33 @@ void Eraser::follow_clock() {
 
 Task<> Eraser::redate_old_rules(Timestamp now) {
   const Semaphore::Permit turn = co_await turn_.acquire();
-  const TablePtr table = context_.table;
-  Batch rules;
   try {
-    rules = co_await offload(context_.runtime, Priority::kScan,
-                             [table, records = store_.records().disk_snapshot(), now] {
-                               return redating_rules(*table, records, now);
-                             });
+    co_await redate(now, now, true);
   } catch (const Error& error) {
-    spdlog::warn("cannot read when {} has erased keys: {}", table->name, error.message());
-    is_redating_ = false;
-    co_return;
+    spdlog::warn("cannot read when {} has erased keys: {}", context_.table->name, error.message());
   }
+  is_redating_ = false;
+}
+
+Task<> Eraser::carry_out(ErasureCommand::Redate command, Answer& /*answer*/) {
+  return redate(command.now, command.made_at, false);
+}
+
+Task<> Eraser::redate(Timestamp now, Timestamp made_at, bool ends_old_erasures) {
+  const TablePtr table = context_.table;
+  const Batch rules = co_await offload(context_.runtime, Priority::kScan,
+                                       [table, records = store_.records().disk_snapshot(), now, made_at] {
+                                         return redating_rules(*table, records, now, made_at);
+                                       });
   co_await log([&](DraftEntry& draft) {
-    draft.header.erasures.exact_through = std::max(draft.position, draft.header.erasures.last_rule);
+    ErasureProgress& progress = draft.header.erasures;
+    if (ends_old_erasures) progress.exact_through = std::max(draft.position, progress.last_rule);
     if (rules.rows == 0) return;
     draft.entry.records = store_.records().erase(draft.position, {.rules = by_hash_key(*table, rules)});
     note_rule(draft, kBeginningOfTime);
   });
-  if (rules.rows > 0) co_await read_receipts();
-  is_redating_ = false;
+  // A dimension may have taken receipts over that its table has just dated again.
+  if (rules.rows > 0 || through_ != nullptr) co_await read_receipts();
 }
 
 Task<> Eraser::sweep_if_due() {
@@ -235,7 +253,7 @@ Task<> Eraser::sweep_if_due() {
 
 // A table from before 0.5.0 gets its secret while it has leaders.
 void Eraser::follow_secret() {
-  for (lsm::ErasedKeys* keys : {&erased_, &erasing_, &lapsing_})
+  for (lsm::ErasedKeys* keys : {&receipts_.erased, &receipts_.misdated, &erasing_, &lapsing_})
     keys->set_secret(context_.table->erasure_secret);
 }
 
@@ -275,8 +293,17 @@ void Eraser::screen(Part& part) {
     return part.split_off([&](uint32_t row) { return std::ranges::binary_search(rows, row); });
   };
   follow_secret();
-  for (const uint32_t row : take(covered(erased_, part)).rows)
-    part.write->outcomes.of_rows[row] = partition::Outcome::kErased;
+  const Part erased = take(covered(receipts_.erased, part));
+  const Part misdated = take(covered(receipts_.misdated, part));
+  if (!erased.rows.empty() || !misdated.rows.empty()) {
+    // If the clocks have been set since the receipts were read, the rows stay unacknowledged for now.
+    if (const ClusterTime time = context_.clock->time(); receipts_.same_within.contains(time.earliest)) {
+      for (const uint32_t row : erased.rows) part.write->outcomes.of_rows[row] = partition::Outcome::kErased;
+      part.write->outcomes.meets_misdated_erasure |= !misdated.rows.empty() && time.is_sure();
+    } else if (time.is_sure() && !std::exchange(is_reading_again_, true)) {
+      tasks_.spawn(read_receipts_again());
+    }
+  }
   take(covered(erasing_, part));
   take(covered(lapsing_, part));
 }
@@ -410,8 +437,8 @@ Task<> Eraser::log_texts(Batch rules, Timestamp made_at) {
 }
 
 void Eraser::refuse_texts(const Batch& rules) {
-  erased_.add(lsm::receipts_for(by_hash_key(*context_.table, rules)));
-  charge_.set(erased_.memory_bytes());
+  receipts_.erased.add(lsm::receipts_for(by_hash_key(*context_.table, rules)));
+  charge_.set(receipts_.erased.memory_bytes());
 }
 
 Task<> Eraser::carry_out(ErasureCommand::Erase erase, Answer& answer) {
@@ -421,7 +448,7 @@ Task<> Eraser::carry_out(ErasureCommand::Erase erase, Answer& answer) {
   const Batch receipts = lsm::receipts_for(rules);
   // A request that comes again must spare what has been saved since.
   if (std::ranges::all_of(lsm::consecutive(receipts.rows),
-                          [&](size_t row) { return erased_.has(receipts, row); }))
+                          [&](size_t row) { return receipts_.erased.has(receipts, row); }))
     co_return;
   if (is_sweeping() && lsm::rules_of(store_.records().disk_snapshot()).rows().rows > kRulesMax)
     throw Error(sqlstate::kBusy, "earlier erasures are being swept");
@@ -443,8 +470,8 @@ Task<> Eraser::carry_out(ErasureCommand::Erase erase, Answer& answer) {
   answer.rows = plan.records.rows;
   if (!plan.records.touched.empty()) answer.earliest = plan.records.touched.front().begin;
   co_await log([&](DraftEntry& draft) { add_to(draft, erase, std::move(plan)); });
-  erased_.add(receipts);
-  charge_.set(erased_.memory_bytes());
+  receipts_.add(receipts, *table);
+  charge_.set(receipts_.erased.memory_bytes());
   if (!table->rollup && !table->valid_from)
     context_.runtime.metrics()["keys_erased_total"] += static_cast<int64_t>(erase.keys.rows);
 }
@@ -468,7 +495,8 @@ Task<Timestamp> Eraser::delete_later_rows(lsm::ErasureRules rules) {
 }
 
 Task<> Eraser::add_rows(Batch rows) {
-  const Rows erased = erased_.among(lsm::project(rows, columns_), rows.columns[context_.table->event_time]);
+  const Rows erased =
+      receipts_.erased.among(lsm::project(rows, columns_), rows.columns[context_.table->event_time]);
   Rows others;
   std::ranges::set_difference(lsm::consecutive(rows.rows), erased, std::back_inserter(others));
   return log([this, added = rows.take(others)](DraftEntry& draft) {

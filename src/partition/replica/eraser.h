@@ -9,7 +9,7 @@
 #pragma once
 
 #include "base/semaphore.h"
-#include "lsm/rows/receipts.h"
+#include "partition/replica/dated_receipts.h"
 #include "partition/replica/erasure_plan.h"
 #include "partition/replica/write.h"
 
@@ -35,10 +35,10 @@ class Eraser {
   // Whether an erasure that has begun since the part was screened may cover one of its rows.
   bool has_overtaken(const Part& part) const {
     return part.arrived_at <= began_at_ &&
-           !(covered(erased_, part).empty() && covered(erasing_, part).empty());
+           !(covered(receipts_.erased, part).empty() && covered(erasing_, part).empty());
   }
 
-  bool has_erased(std::string_view invalid_row) const { return erased_.has_text(invalid_row); }
+  bool has_erased(std::string_view invalid_row) const { return receipts_.erased.has_text(invalid_row); }
 
   void follow_clock();
   // The action goes on even if nobody waits for it.
@@ -51,7 +51,10 @@ class Eraser {
   void mend_header(PartitionState& header) const;
   Task<Batch> read_inherited() const;
   Task<> read_receipts();
+  Task<> read_receipts_again();
   Task<> redate_old_rules(Timestamp now);
+  // Gives the receipts that are from well after `now` the date `made_at`. The caller has the turn.
+  Task<> redate(Timestamp now, Timestamp made_at, bool ends_old_erasures);
   Task<> sweep_if_due();
   void follow_secret();
   // Of the part's whole frame, in order.
@@ -59,6 +62,7 @@ class Eraser {
 
   Task<> run(ErasureCommand::Action action, Future<Outcome> outcome);
   Task<> carry_out(ErasureCommand::Erase erase, Answer& answer);
+  Task<> carry_out(ErasureCommand::Redate command, Answer& answer);
   Task<> carry_out(ErasureCommand::Sweep sweep, Answer& answer);
   Task<> carry_out(ErasureCommand::NotePurged purged, Answer& answer);
   Task<> carry_out(ErasureCommand::Drop drop, Answer& answer);
@@ -87,13 +91,14 @@ class Eraser {
   Leader& leader_;
   Store& store_;
   std::vector<uint32_t> columns_;  // Of the keys.
-  lsm::ErasedKeys erased_;
+  DatedReceipts receipts_;
   lsm::ErasedKeys erasing_;
   lsm::ErasedKeys lapsing_;            // Their rows are not erased, but some replica may still hide them.
   const ColocatedLeaders* through_;    // If this is a colocated dimension.
   Instant began_at_ = Instant::min();  // The last erasure.
   std::optional<std::vector<Part>> waiting_;  // While the receipts are being read.
   bool is_redating_ = false;
+  bool is_reading_again_ = false;
   bool wants_sweep_ = false;
   size_t sweeps_asked_for_ =
       0;  // By a VACUUM. Meanwhile none begins by itself, or it might never get its turn.

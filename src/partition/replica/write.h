@@ -12,7 +12,8 @@ struct Outcomes {
   std::vector<Outcome> of_rows;
   Rows unfinished_frames;  // Those with a row that is unacknowledged.
   bool is_fenced = false;
-  Epoch epoch = 0;  // This and the rest are as in WriteRows::Reply.
+  bool meets_misdated_erasure = false;  // See DatedReceipts.
+  Epoch epoch = 0;                      // This and the rest are as in WriteRows::Reply.
   Deletions deleted_through;
   std::set<PartitionId> in_doubt;
   bool needs_audit = false;

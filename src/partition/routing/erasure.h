@@ -6,6 +6,9 @@
 
 namespace millrace::partition {
 
+// The code of an error that lasts until an operator says what the time is, or was.
+inline constexpr std::string_view kTimeInDoubt = "55000";
+
 // Each action may be repeated, or arrive late.
 struct ErasureCommand {
   struct Erase {
@@ -55,7 +58,13 @@ struct ErasureCommand {
     Erase of;
   };
 
-  using Action = std::variant<Erase, Sweep, NotePurged, Drop, Read, Find, EraseInvalid>;
+  // Since layout 8. The erasures that claim to be from well after `now` were really made at `made_at`.
+  struct Redate {
+    Timestamp now;
+    Timestamp made_at;
+  };
+
+  using Action = std::variant<Erase, Sweep, NotePurged, Drop, Read, Find, EraseInvalid, Redate>;
 
   struct Answer {
     ErasureProgress progress;

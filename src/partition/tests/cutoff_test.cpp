@@ -26,7 +26,6 @@ class CutoffTest : public testing::Test {
     for (Duration passed = 1s; passed <= time; passed += 1s) {
       moment_.now += 1s;
       moment_.cluster_time += 1s;
-      for (Duration& time_since_boot : std::views::values(moment_.times_since_boot)) time_since_boot += 1s;
       keeper_->advance(moment_);
       if (passed % term == 0s)
         keeper_.emplace(ClockRecord::from_saved(to_stored(keeper_->record())), moment_.now);
@@ -203,87 +202,6 @@ TEST_F(CutoffTest, ItPassesOneStackedWindowOnceThatIsPastItsSourcesRetention) {
   moment_.views.window_ends.stacks.front().source_retention = 48h;
   wait(10s, 3s);
   EXPECT_EQ(marks().cutoff, at(10'800));
-}
-
-TEST_F(CutoffTest, TheWatermarkFollowsALeapOfTheClocksOnlyIfItLasts) {
-  moment_.options.idle_advance = 1s;
-  wait(1min);
-  moment_.cluster_time += 24h;
-  keeper_->hear({.feed = "north", .opens = true, .active = true, .caught_up_ago = 0s}, moment_);
-  wait(9min);
-  EXPECT_EQ(marks().watermark, kSeal + 10min - moment_.options.lateness);
-  wait(2min);
-  EXPECT_EQ(marks().watermark, moment_.cluster_time - moment_.options.lateness);
-}
-
-TEST_F(CutoffTest, TheWatermarkFollowsNoLeapThatRecordsContradict) {
-  moment_.options.idle_advance = 1s;
-  wait(1min);
-  moment_.cluster_time += 24h;
-  for (Duration passed = 1min; passed < 1h; passed += 5min) {
-    keeper_->hear({.feed = "north", .opens = true, .active = true, .event_time = kSeal + passed}, moment_);
-    wait(5min);
-  }
-  EXPECT_EQ(marks().watermark, kSeal + 61min - moment_.options.lateness);
-}
-
-TEST_F(CutoffTest, RecordsWithinTheLatenessDoNotContradictALeap) {
-  moment_.options.lateness = 20min;
-  wait(1min);
-  moment_.cluster_time += 14min;
-  for (int minutes = 0; minutes < 12; ++minutes) {
-    keeper_->hear(
-        {.feed = "north", .opens = true, .active = true, .event_time = moment_.cluster_time - 15min},
-        moment_);
-    keeper_->hear({.feed = "north", .active = true, .caught_up_ago = 0s}, moment_);
-    wait(1min);
-  }
-  EXPECT_EQ(marks().watermark, moment_.cluster_time - 21min);
-}
-
-TEST_F(CutoffTest, OneMachineThatStayedUpShowsANewLeaderTheLeap) {
-  moment_.options.idle_advance = 1s;
-  moment_.times_since_boot = {{1, 1h}, {2, 5h}, {3, 9h}};
-  wait(30s, 30s);
-  moment_.cluster_time += 24h;
-  moment_.times_since_boot = {{2, 5h + 30s}, {4, 0s}};
-  wait(1min, 7s);
-  EXPECT_EQ(marks().watermark, kSeal + 90s - moment_.options.lateness);
-}
-
-TEST_F(CutoffTest, OldRecordsDoNotKeepTheWatermarkBehindAfterAnOutageThatOneMachineCounted) {
-  moment_.times_since_boot = {{1, 1h}, {2, 5h}};
-  wait(1min, 1min);
-  moment_.cluster_time += 24h;
-  moment_.times_since_boot[2] += 24h;
-  keeper_->hear({.feed = "north", .opens = true, .active = true, .event_time = kSeal}, moment_);
-  keeper_->hear({.feed = "north", .active = true, .caught_up_ago = 0s}, moment_);
-  keeper_->advance(moment_);
-  EXPECT_EQ(marks().watermark, moment_.cluster_time - moment_.options.lateness);
-}
-
-TEST_F(CutoffTest, ALeapThatEndsLeavesNoWatermarkAhead) {
-  moment_.options.idle_advance = 1s;
-  wait(1min);
-  moment_.cluster_time += 24h;
-  wait(11min);
-  moment_.cluster_time -= 24h;
-  wait(1min);
-  // A known issue.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(marks().watermark, moment_.cluster_time) << "record-14", "record-14");
-}
-
-TEST_F(CutoffTest, AfterALeapTheFirstRecordsTakeTheWatermarkToThePresent) {
-  moment_.times_since_boot = {{1, 1h}};
-  moment_.options.idle_advance = 1s;
-  wait(1min, 1min);
-  moment_.cluster_time += 24h;
-  wait(1min);
-  EXPECT_LT(marks().watermark, kSeal + 3min);
-  keeper_->hear({.feed = "north", .opens = true, .active = true, .event_time = moment_.cluster_time},
-                moment_);
-  wait(1min);
-  EXPECT_EQ(marks().watermark, moment_.cluster_time - moment_.options.lateness);
 }
 
 }  // namespace

@@ -12,6 +12,20 @@ using testing::IsEmpty;
 
 constexpr Timestamp at(int64_t seconds) { return timestamp(seconds * 1'000'000); }
 
+const std::string kWrites(Holds::kWrites);
+
+// Of unnamed writes whose rows are all known, and lie from their given times up to second 9,000.
+FeedReport writing_known(uint64_t sender, const std::map<uint64_t, int64_t>& earliest) {
+  FeedReport report{.sender = sender};
+  for (const auto& [request, second] : earliest) {
+    report.running.push_back(request);
+    report.earliest[request] = at(second);
+    report.typical[request] = at(9'000);
+    report.waiting.insert(request);
+  }
+  return report;
+}
+
 class TimekeeperTest : public testing::Test {
  protected:
   void pass(Duration time) {
@@ -20,7 +34,7 @@ class TimekeeperTest : public testing::Test {
   }
   void hear(FeedReport report) {
     report.opens = report.active = true;
-    const Refusals refusals = keeper_->hear(report, moment_);
+    const Refusals refusals = keeper_->hear(report, moment_).refusals;
     keeper_->advance(moment_);
     if (!refusals.empty()) throw Error(refusals.begin()->second);
   }
@@ -40,6 +54,9 @@ class TimekeeperTest : public testing::Test {
     }
   }
   void fail_over() { keeper_.emplace(ClockRecord::from_saved(to_stored(keeper_->record())), moment_.now); }
+  std::vector<std::string> named_in(int64_t from, int64_t to) const {
+    return marks().missing_feeds({at(from), at(to)});
+  }
   // Issues a restatement, which the one partition logs.
   void restate(TimeRange changed) {
     perform(ClockCommand::Restate{UINT32_MAX});
@@ -391,6 +408,13 @@ TEST_F(TimekeeperTest, AShortWriteWhoseSenderHasDiedSoonHoldsNothing) {
   state("north", 200);
   wait(4s);
   EXPECT_EQ(marks().watermark, at(200));
+  // It may only have paused, so finals name it for a while, also under the next leader.
+  fail_over();
+  wait(1s);
+  state("north", 300);
+  wait(31s);
+  state("north", 400);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{kWrites, at(100), at(300)}));
 }
 
 TEST_F(TimekeeperTest, AWriteThatBeginsWhileAnotherHoldsTheWatermarkHoldsItThere) {
@@ -473,12 +497,44 @@ TEST_F(LoadingHistory, ItIsWaitedForOnceLateRecordsWouldBeSetAside) {
   EXPECT_EQ(marks().watermark, at(1'000));
 }
 
-TEST_F(TimekeeperTest, LeasedFeedsThatHaveEndedAreForgotten) {
-  for (int load = 0; load < 100; ++load, pass(1min)) {
-    perform(ClockCommand::OpenFeed{.feed = std::to_string(load), .is_leased = true});
-    perform(ClockCommand::CloseFeed{std::to_string(load)});
+TEST_F(TimekeeperTest, OnlyTheFeedsThatWereClosedLastAreRemembered) {
+  for (int job = 0; job < 1'000; ++job, pass(10ms)) {
+    perform(ClockCommand::OpenFeed{.feed = std::to_string(job), .is_leased = job % 2 == 0});
+    perform(ClockCommand::CloseFeed{std::to_string(job)});
   }
-  EXPECT_EQ(keeper_->record().feeds.size(), 10);
+  EXPECT_EQ(keeper_->record().feeds.size(), Watermark::kClosedFeedsKept);
+  EXPECT_TRUE(keeper_->record().feeds.contains("999"));
+
+  // Reports that were delayed open none of the others again.
+  keeper_->hear({.feed = "1", .opens = true, .opened_ago = 1min, .active = true}, moment_);
+  keeper_->hear({.feed = "2", .active = true}, moment_);
+  fail_over();
+  keeper_->hear({.feed = "3", .repeats = true}, moment_);
+  EXPECT_EQ(keeper_->record().feeds.size(), Watermark::kClosedFeedsKept);
+}
+
+TEST_F(TimekeeperTest, ALogEntryDoesNotGrowWithTheFeedsThatHaveFallenSilent) {
+  ClockRecord logged;
+  const auto log = [&] {
+    const Bytes entry = logged.entry_for(keeper_->record());
+    logged.apply(entry);
+    EXPECT_TRUE(logged == keeper_->record());
+    return entry.size();
+  };
+  state("live", 1);
+  const size_t first = log();
+  for (int job = 0; job < 500; ++job) {
+    state(std::to_string(job), 1 + job);
+    if (job % 2 == 0) perform(ClockCommand::CloseFeed{std::to_string(job)});
+    pass(1s);
+    state("live", 1 + job);
+    log();
+  }
+  for (int64_t second = 600; second < 620; ++second, pass(1s)) state("live", second);
+  log();
+  ASSERT_GE(marks().absences.size(), 250);
+  state("live", 700);
+  EXPECT_LT(log(), 2 * first);
 }
 
 TEST_F(TimekeeperTest, NoWindowLosesItsMarkHoweverManyAbsencesFollow) {
@@ -503,23 +559,55 @@ TEST_F(TimekeeperTest, NoWindowLosesItsMarkHoweverManyAbsencesFollow) {
   }
 }
 
-TEST_F(TimekeeperTest, OverlappingWritesLetTheWatermarkComeOnlyToTheirRecords) {
+TEST_F(TimekeeperTest, WritesWhoseRowsAreKnownHoldTheWatermarkOnlyAtTheEarliest) {
   state("north", 100);
-  for (uint64_t request = 0; request < 10; ++request) {
-    hear({.sender = 7,
-          .running = {request, request + 1},
-          .earliest = {{request, at(300)}, {request + 1, at(300)}}});
-    state("north", 900);
+  for (int64_t step = 2; step < 10; ++step) {
+    hear(writing_known(7, {{step, 100 * step}, {step + 1, 100 * step + 100}}));
+    state("north", 5'000);
+    EXPECT_EQ(marks().watermark, at(100 * step));
   }
-  EXPECT_EQ(marks().watermark, at(300));
+  EXPECT_THAT(marks().absences, IsEmpty());
 }
 
-TEST_F(TimekeeperTest, OverlappingWritesDoNotStopTheWatermark) {
-  for (uint64_t request = 100; request < 110; ++request) {
-    hear({.sender = 7, .running = {request, request + 1}});
-    state("north", static_cast<int64_t>(request));
+TEST_F(TimekeeperTest, AChainOfTransactionsHoldsTheWatermarkUntilTheTimeoutAndIsThenNamed) {
+  state("north", 100);
+  for (uint64_t second = 1; second <= 30; ++second, pass(1s)) {
+    hear({.sender = 7, .running = {second, second + 1}});
+    state("north", 100 + static_cast<int64_t>(second));
+    EXPECT_EQ(marks().watermark, at(std::max<int64_t>(100, 89 + static_cast<int64_t>(second))));
   }
-  EXPECT_EQ(marks().watermark, at(107));
+  hear({.sender = 7});
+  EXPECT_EQ(marks().watermark, at(130));
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{kWrites, at(100), at(119)}));
+}
+
+class AStragglerInEveryWrite : public TimekeeperTest {
+ protected:
+  // The last request is new. Returns whether it may begin.
+  bool begin(const std::vector<uint64_t>& running) {
+    std::map<uint64_t, int64_t> earliest;
+    for (const uint64_t request : running) earliest[request] = 100;
+    const ReportReceipt receipt = keeper_->hear(writing_known(7, earliest), moment_);
+    state("north", 500);
+    pass(300ms);
+    return receipt.deferred.empty();
+  }
+};
+
+TEST_F(AStragglerInEveryWrite, NewWritesWaitForTheWatermarkToTakeItsTurn) {
+  state("north", 100);
+  uint64_t request = 1;
+  while (begin({request, request + 1})) ASSERT_LT(++request, 10);
+  EXPECT_EQ(marks().watermark, at(100));
+  begin({request + 1});
+  EXPECT_EQ(marks().watermark, at(500));
+  EXPECT_THAT(marks().absences, IsEmpty());
+}
+
+TEST_F(AStragglerInEveryWrite, NoneWaitsBehindOneThatIsStuck) {
+  state("north", 100);
+  for (uint64_t request = 2; request < 20; ++request) EXPECT_TRUE(begin({1, request}));
+  EXPECT_EQ(marks().watermark, at(100));
 }
 
 TEST_F(TimekeeperTest, WritesThatFollowEachOtherBetweenRoundsDoNotStopTheWatermark) {
@@ -584,6 +672,87 @@ TEST_F(TimekeeperTest, ARunningUnnamedWriteHoldsTheWatermarkUntilTheTimeout) {
   EXPECT_EQ(marks().watermark, at(100));
   hear({.sender = 7, .running = {1}});
   EXPECT_EQ(marks().watermark, at(210));
+
+  // Finals name it for as long as it runs, though its records are behind the watermark by now.
+  fail_over();
+  wait(1s);
+  state("north", 300);
+  hear({.sender = 7, .running = {1}, .typical = {{1, at(150)}}, .ages = {{1, 12s}}});
+  state("north", 400);
+  hear({.sender = 7});
+  state("north", 500);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{kWrites, at(100), at(400)}));
+}
+
+TEST_F(TimekeeperTest, ASealNamesTheWriteThatItPasses) {
+  state("north", 100);
+  hear(writing_known(7, {{1, 150}}));
+  state("north", 300);
+  perform(ClockCommand::Seal{at(200)});
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{kWrites, at(150), at(200)}));
+}
+
+class OneFeedOnTwoNodes : public TimekeeperTest {
+ protected:
+  OneFeedOnTwoNodes() {
+    state("f", 100);
+    hear(kRunning);
+  }
+
+  const FeedReport kRunning{.feed = "f", .sender = 7, .running = {1}, .streams = {1}};
+};
+
+TEST_F(OneFeedOnTwoNodes, ProgressWaitsForARequestOnTheOtherAcrossAFailover) {
+  state("f", 200);
+  EXPECT_EQ(marks().watermark, at(100));
+  fail_over();
+  wait(2s);
+  hear({.feed = "f", .sender = 7, .running = {1}, .ages = {{1, 3s}}});
+  EXPECT_EQ(marks().watermark, at(100));
+  hear({.feed = "f", .sender = 7, .running = {2}});
+  EXPECT_EQ(marks().watermark, at(200));
+  EXPECT_THAT(marks().absences, IsEmpty());
+}
+
+TEST_F(OneFeedOnTwoNodes, ANodesOwnProgressDoesNotWaitForItsLaterRequests) {
+  hear({.feed = "f", .sender = 7, .running = {1}, .stated = {at(200)}});
+  EXPECT_EQ(marks().watermark, at(200));
+}
+
+TEST_F(OneFeedOnTwoNodes, FinalsNameItIfTheEarlierRequestStalls) {
+  state("f", 200);
+  hear({.feed = "f", .sender = 7, .running = {1}, .renewed_ago = {{1, 11s}}});
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{"f", at(100), at(200)}));
+}
+
+TEST_F(OneFeedOnTwoNodes, OrFails) {
+  state("f", 200);
+  hear({.feed = "f", .sender = 7, .failed = {1}});
+  state("f", 300);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{"f", at(100), at(200)}));
+}
+
+TEST_F(OneFeedOnTwoNodes, OrItsNodeStopsReporting) {
+  state("f", 200);
+  wait(4s);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{"f", at(100), at(200)}));
+}
+
+TEST_F(OneFeedOnTwoNodes, ARequestThatIsSentAgainAfterItFailedLeavesNoName) {
+  hear({.feed = "f", .sender = 7, .failed = {1}});
+  state("f", 200);
+  EXPECT_EQ(marks().watermark, at(200));
+  EXPECT_THAT(marks().absences, IsEmpty());
+}
+
+TEST_F(TimekeeperTest, RetiringAFeedKeepsItsNameOnRecordsThatWereLost) {
+  state("north", 100);
+  send("fast", std::vector<int64_t>(5, 930));
+  perform(ClockCommand::RestoreAbsences{{{"north", at(100), at(500)}}});
+  perform(ClockCommand::RetireFeeds{{"north", "fast"}});
+  state("north", 1'000);
+  EXPECT_THAT(named_in(400, 500), testing::Contains("north"));
+  EXPECT_THAT(named_in(500, 1'000), testing::Not(testing::Contains("north")));
 }
 
 TEST_F(TimekeeperTest, OnlyIdleAdvanceMovesASilentTable) {
@@ -966,6 +1135,43 @@ TEST_F(TimekeeperTest, SavedRecordsConfirmALeapAsFarAsTheirOwnTime) {
   EXPECT_EQ(keeper_->retention_held_by(moment_), "");
 }
 
+// The table has no retention, which once had a time of its own.
+class AfterALeap : public TimekeeperTest {
+ protected:
+  AfterALeap() {
+    moment_.options.idle_advance = 1s;
+    wait(100s);
+    moment_.cluster_time += 24h;
+  }
+};
+
+TEST_F(AfterALeap, TheWatermarkRunsOnFromTheOldTimeHoweverLongItLasts) {
+  for (int term = 0; term < 60; ++term) {
+    fail_over();
+    hear({.feed = "north", .caught_up_ago = 0s});
+    wait(1min);
+  }
+  EXPECT_EQ(marks().watermark, at(10'100 - 30) + 1h);
+  moment_.cluster_time -= 24h;
+  wait(1min);
+  EXPECT_EQ(marks().watermark, moment_.cluster_time - 30s);
+}
+
+TEST_F(AfterALeap, TheFirstRecordsTakeTheWatermarkToThePresent) {
+  hear({.feed = "north", .event_time = moment_.cluster_time});
+  wait(1min);
+  EXPECT_EQ(marks().watermark, moment_.cluster_time - 30s);
+}
+
+TEST_F(AfterALeap, SoDoesAnOperatorWhoAgreesWithTheClocks) {
+  EXPECT_THROW(perform(ClockCommand::ConfirmTime{moment_.cluster_time - 24h}), Error);
+  EXPECT_LT(marks().watermark, at(10'100));
+  perform(ClockCommand::ConfirmTime{moment_.cluster_time - 1min});
+  fail_over();
+  wait(1min);
+  EXPECT_EQ(marks().watermark, moment_.cluster_time - 30s);
+}
+
 TEST_F(TimekeeperTest, TheEndOfADoubtAboutASlowClockIsNoLeap) {
   moment_.options.retention = 1'000s;
   wait(100s);
@@ -985,7 +1191,7 @@ TEST_F(TimekeeperTest, NothingGoesByATimeThatIsNotKnown) {
   moment_.cluster_time = kBeginningOfTime;
   moment_.time_is_sure = false;
   const Refusals refusals =
-      keeper_->hear({.feed = "north", .stated = {at(100)}, .caught_up_ago = 0s}, moment_);
+      keeper_->hear({.feed = "north", .stated = {at(100)}, .caught_up_ago = 0s}, moment_).refusals;
   EXPECT_TRUE(refusals.at(at(100)).is(sqlstate::kUnavailable));
   moment_.now += 1min;
   keeper_->advance(moment_);

@@ -49,6 +49,10 @@ constexpr Former kFormer[] = {
      "typrelid typdelim"},
     {7, "millrace.publications",
      "publication view_name connector destination topic node state error sent_through lag rows_sent"},
+    {7, "millrace.tables",
+     "table_name watermark records bytes components merge_backlog_bytes partitions event_time lateness "
+     "retention retained_from retention_held_by saved_windows_of allowed_lateness frozen_before valid_from "
+     "colocate_with"},
 };
 
 }  // namespace

@@ -138,7 +138,9 @@ Actions actions_of(const PgQuery__RenameStmt& rename) {
 
 Actions actions_of(const PgQuery__CallStmt& call) {
   const std::string name = name_of(MILLRACE_LIST(*call.funccall, funcname).back());
-  if (name != "erase" && name != "seal" && name != "restate" && name != "pause_merges") return {};
+  constexpr std::string_view kAudited[] = {"erase",        "seal",         "restate",
+                                           "pause_merges", "confirm_time", "redate_erasures"};
+  if (std::ranges::count(kAudited, name) == 0) return {};
   return one(absl::AsciiStrToUpper(name), "");
 }
 

@@ -162,8 +162,12 @@ Task<uint64_t> upsert_records(SessionState& session, const Upsert& upsert) {
   const std::shared_ptr<Writer> writer = co_await open_writer(
       session, upsert.target,
       [shared_rows](Batch met) { return shared_rows->add(flagged_as_last(std::move(met))); });
-  for (Rowset given(session, upsert.rows, upsert.traits); std::optional<Batch> batch = co_await given.next();)
+  for (Rowset given(session, upsert.rows, upsert.traits);
+       std::optional<Batch> batch = co_await given.next();) {
+    writer->foresee(*batch);
     co_await rows.add(std::move(*batch));
+  }
+  writer->end_input();
 
   while (!rows.empty()) {
     KeptRows fresh(session);

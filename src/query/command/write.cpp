@@ -8,6 +8,7 @@
 #include "query/command/erase.h"
 #include "query/command/record_sizes.h"
 #include "query/command/update.h"
+#include "query/command/wrong_clocks.h"
 #include "query/exec/streams/sources.h"
 #include "query/parse/errors.h"
 #include "query/plan/origins.h"
@@ -236,6 +237,10 @@ Task<ExecutionPtr> call_procedure(SessionState& session, partition::TablePtr tab
   if (const auto hold = session.holds.find(table->id);
       hold != session.holds.end() && procedure.name == "close_feed")
     co_await hold->second.report();
+  // Or finals would say that the seal has passed the caller's own transaction.
+  if (procedure.name == "seal") {
+    if (const auto hold = session.holds.extract(table->id)) co_await hold.mapped().commit();
+  }
   bool is_refused = false;
   const auto noting = on_release([&] {
     if (!is_refused) session.note_write();
@@ -302,6 +307,17 @@ Command erase_command(Binder& binder, Nodes given) {
       .takes_table_zone = true};
 }
 
+Command redate_erasures_command(Binder& binder, Nodes args) {
+  if (args.size() != 2)
+    throw Error(code::kUndefinedFunction, "the arguments of redate_erasures are (table, time)");
+  binder.needs_confirmed_catalog = true;  // Or it could miss a dimension.
+  const partition::TablePtr table = bind_called_table(
+      binder, binder.constant(*args[0], expr::kText, "CALL").value_or(expr::null()), Right::kAdmin);
+  return {.run = [table, time = binder.constant(*args[1], expr::kTimestamp, "CALL").value_or(expr::null())](
+                     SessionState& session) { return call_redate_erasures(session, table, time); },
+          .takes_table_zone = true};
+}
+
 }  // namespace
 
 Task<uint64_t> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits,
@@ -322,8 +338,10 @@ Task<uint64_t> insert_rows(SessionState& session, Target target, Plan plan, Plan
     while (std::optional<Batch> batch = co_await rows.next()) {
       partition::check_records(*target.stream, *batch);
       check_record_sizes(*batch);
+      writer->foresee(*batch);
       co_await all.add(std::move(*batch));
     }
+    writer->end_input();
     co_await insert_all(session, writer, all);
   } else {
     while (std::optional<Batch> batch = co_await rows.next()) {
@@ -405,6 +423,8 @@ Command call_command(Binder& binder, const PgQuery__CallStmt& call) {
   const std::string name(strings_of(MILLRACE_LIST(*call.funccall, funcname)).back());
   const Nodes nodes = MILLRACE_LIST(*call.funccall, args);
   if (name == "pause_merges") return pause_merges_command(binder, nodes);
+  if (name == "confirm_time") return confirm_time_command(binder, nodes);
+  if (name == "redate_erasures") return redate_erasures_command(binder, nodes);
   if (name == "erase") return erase_command(binder, nodes);
   const Procedure& procedure = find_procedure(name);
   if (nodes.size() != procedure.types.size() + 1) {

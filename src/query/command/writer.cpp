@@ -35,7 +35,9 @@ class StreamWriter : public Writer {
              .keeps_conflicts_out = take_conflicts_ != nullptr,
              .author = session.audit.author()},
             session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver)),
-        ended_one_(session.engine.runtime()) {}
+        ended_one_(session.engine.runtime()) {
+    request_.gather();
+  }
 
   // A write that is given up may be saved all the same.
   ~StreamWriter() override {
@@ -50,7 +52,15 @@ class StreamWriter : public Writer {
     };
     Task<std::vector<Outcome>> sent = order_.write(rows, send);
     return start(take_conflicts_ ? pass_on_conflicts(rows, std::move(sent)) : std::move(sent),
-                 rows.memory_bytes());
+                 rows.memory_bytes(), request_.expect(rows));
+  }
+
+  // The times of more rows than can be in flight would take memory that nothing accounts for.
+  void foresee(const Batch& rows) override {
+    if (foreseen_.size() <= kWritesInFlightMax) foreseen_.push_back(request_.expect(rows));
+  }
+  void end_input() override {
+    if (foreseen_.size() <= kWritesInFlightMax) request_.end_input();
   }
 
   Task<> await_outcomes() override { return wait_for_fewer_than(1); }
@@ -66,6 +76,7 @@ class StreamWriter : public Writer {
   std::shared_ptr<void> note_wait() override { return request_.note_wait(); }
 
   Task<uint64_t> finish() override {
+    request_.end_input();
     co_await wait_for_fewer_than(1);
     const feed::Tally& tally = request_.tally();
     if (feed::Transaction* whole = transaction()) whole->take_progress(request_);
@@ -99,15 +110,16 @@ class StreamWriter : public Writer {
 
   // A statement can always have one write under way, so it never waits for another statement. Further ones
   // only add speed, and so get only memory that all statements together can spare.
-  Task<> start(Task<std::vector<Outcome>> write, size_t bytes) {
+  Task<> start(Task<std::vector<Outcome>> write, size_t bytes, std::shared_ptr<void> expected = nullptr) {
     co_await wait_for_fewer_than(kWritesInFlightMax);
     while (writes_.size() > 0 && !can_spare(session_, bytes)) co_await wait_for_fewer_than(writes_.size());
     auto reserved = std::make_unique<Holding>(memory_);
     if (writes_.size() > 0) reserved->set(bytes);
-    writes_.spawn(follow(std::move(write), std::move(reserved)));
+    writes_.spawn(follow(std::move(write), std::move(reserved), std::move(expected)));
   }
 
-  Task<> follow(Task<std::vector<Outcome>> write, std::unique_ptr<Holding> reserved) {
+  Task<> follow(Task<std::vector<Outcome>> write, std::unique_ptr<Holding> reserved,
+                std::shared_ptr<void> expected) {
     try {
       co_await write;
       if (feed::Transaction* whole = transaction()) whole->note_write(request_);
@@ -117,6 +129,7 @@ class StreamWriter : public Writer {
       session_.note_write();
     }
     reserved.reset();
+    expected.reset();
     ended_one_.notify();
   }
 
@@ -132,6 +145,7 @@ class StreamWriter : public Writer {
   }
 
   Task<> wait_for_fewer_than(size_t writes) {
+    if (writes_.size() >= writes) request_.stop_gathering();
     while (writes_.size() >= writes) co_await ended_one_.wait();
     if (failure_) rethrow_failure();
     if (const uint64_t rows = request_.tally()[Outcome::kUnacknowledged]; rows > 0) {
@@ -148,6 +162,7 @@ class StreamWriter : public Writer {
   std::string feed_;
   feed::Request request_;
   feed::KeyOrder order_{session_.engine.runtime(), *request_.table()};
+  std::vector<std::shared_ptr<void>> foreseen_;
   MemoryPtr memory_ = std::make_shared<QueryMemory>(session_.engine.pool, Allowance());
   Signal ended_one_;
   std::exception_ptr failure_;

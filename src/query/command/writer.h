@@ -32,6 +32,10 @@ class Writer {
   // The rows have all of the table's columns. Waits while too much is unacknowledged.
   virtual Task<> write(Batch rows) = 0;
   virtual Task<> write_invalid(std::vector<std::string> raw_rows, std::vector<std::string> causes) = 0;
+  // For a statement that computes all its rows before it writes any: foresee() takes each batch, and then
+  // end_input() says that no others will be written. That lets the watermark come up to the earliest.
+  virtual void foresee(const Batch& /*rows*/) {}
+  virtual void end_input() {}
   // As feed::Request::note_wait().
   virtual std::shared_ptr<void> note_wait() { return nullptr; }
   // Until every row so far has one.

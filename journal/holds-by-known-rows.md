@@ -1,0 +1,69 @@
+# The watermark passes no running write
+
+**Problem.** From the fifth of a chain of overlapping unnamed writes, a write let the watermark pass it ([clients-11](bugs/clients-11-overlapping-copies.md)). That had a proof that no fix exists: a write may send any time, and on a busy table one always runs.
+Two more cases turned up on real processes ([judged-4](bugs/judged-4-short-final-names-no-feed.md)). In all three a first final was short and named nobody.
+
+The proof's premise is false for most writes. An `INSERT` or a small request has all its rows before it sends one.
+
+**The rule.** The watermark passes no running write, unless finals name it. One place keeps it: every move asks `Holds::passed_in`, so a timeout, a seal and a node that has gone need no code of their own.
+
+## What a write holds
+
+| option | verdict |
+|---|---|
+| Give way from the fifth of a chain, as before | Short finals without a name |
+| Every write holds the watermark where it is | A busy table gets no finals |
+| **A write with known rows holds at its earliest** | Chosen. Streams and transactions hold where it is |
+| Let a known write ignore its rows behind the feeds' progress | It keeps finals prompt, but passes running writes: it is the hold of 0.5.0, which made half a `COPY` late |
+
+A request does not know that it is whole until its input ends, so it keeps up to eight batches back for 250 ms, and is not reported meanwhile. Without that, some request on a busy node is always between its beginning and its end of input, and pins the watermark.
+
+## Stragglers
+
+The plan was "at its earliest row" and no more. That fails twice.
+
+- A row that is behind the watermark already would pin it. So only rows from the watermark on count, and the clock's receipt tells the sender where that is. Before an upgrade is finalized a receipt cannot, and the sender asks once a second.
+- A meter whose clock stands still puts a row just at the watermark into every write. With a few such senders one of them is always running.
+
+| option for the second | verdict |
+|---|---|
+| Leave it to `feed_timeout` | Five minutes without finals, for one broken meter in each sender |
+| Pass such rows after a second, and name the write | It passes a running write before the timeout |
+| **After a second, let new writes wait until the running ones have ended** | Chosen. It is how a lock lets a writer in among readers. The rows are then late, as they would be had they come a moment later |
+
+The same turn could be taken among short transactions, which would spare a pool without autocommit its wait of `feed_timeout`. It was not built. It delays statements by up to a second where the chain never breaks,
+and parallel loaders that rely on the chain would have rows set aside. A `COPY` has even been told to begin before it could be made to wait.
+
+**Measured** on three nodes that shared four busy cores, with 10 ms added to each sync, windows of a second, and 15 s for each load. The delay runs from a window's end plus the lateness.
+
+| unnamed writers | finals | median delay | worst |
+|---|---|---|---|
+| 12 `INSERT` and 12 HTTP, 20 rows each | 14 | 0.68 s | 0.77 s |
+| The same, each with a row that is 40 s old | 14 | 0.72 s | 0.77 s |
+| 8 HTTP, 40,000 rows each | 14 | 0.80 s | 0.93 s |
+| 24 of `BEGIN`, `INSERT` and `COMMIT` | 0 | | |
+
+## When a chain times out
+
+Each write of a chain is young, so ages say nothing. The clock remembers since when the watermark has been due at each time, and goes as far as it was due a timeout ago. Jumping to the present instead would pass the rows that are being written just then, and finals would come in bursts.
+
+## One feed on several nodes
+
+| option | verdict |
+|---|---|
+| Keep the later progress back in the clock | It has been acknowledged, so it would have to be logged too |
+| Refuse it, as a node does for its own requests | After a crash, every reply would wait 3 s for the dead node |
+| Announce each request before it writes | A report costs as much as several hundred records |
+| **Take the progress, and let the earlier request hold the watermark at what it was** | Chosen. A feed with one sender pays nothing |
+
+A request with all its input is known to the clock within 250 ms. One with more to come is reported as soon as its first rows are saved, since only then can a client know that it has begun.
+
+## A node that stops answering
+
+It may be dead or paused, and finals cannot wait to find out. Failing the write when the node returns would keep the rule in name, and tell no subscriber. So finals name it, for 30 s after a short write and five minutes after a long one.
+The cost is names on finals that are whole. A named request whose input had all arrived is left out, or every failover would mark the finals of a feed that has resent everything.
+A write that the clock's log knows of is answered only once its end is logged too. Otherwise a crash just after the answer named it.
+
+## Formats
+
+A known write is told by two maps that reports already had: `earliest` and `typical` give its span. A clock of 0.5.1 reads that rightly too. So busy tables keep moving before `--finalize`. Turns, and names for a failed request on another node, begin after it.
