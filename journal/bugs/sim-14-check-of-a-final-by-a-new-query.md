@@ -6,3 +6,9 @@
   In [sim-7](sim-7-final-after-its-progress.md) the records had changed, which a node can tell from the cursor.
 - **Fix.** Such a final is taken, if progress had passed it under an earlier query before the subscriber resumed, and neither that window nor a later one has come. Its rows are judged as ever.
 - **Test.** That seed passes with the new check and the same schedule.
+
+## The check made exact
+
+That excuse took such a final as a restatement, so nothing checked that the new query's finals came in order, or that it skipped no window with rows. It also rested on a half truth: a `progress` event has a cursor, which a browser keeps.
+
+Half the simulated subscribers now keep those cursors, and no final may ever come behind their progress. For the others, a new query takes progress back exactly to where the resumed subscription has come, and every window from there is checked as a first final.

@@ -9,6 +9,8 @@
 #include "cluster_sim/eraser.h"
 #include "cluster_sim/faults.h"
 #include "cluster_sim/feeds.h"
+#include "cluster_sim/leap.h"
+#include "cluster_sim/long_writes.h"
 #include "cluster_sim/loss.h"
 #include "cluster_sim/publications.h"
 #include "cluster_sim/retention_changer.h"
@@ -29,6 +31,7 @@ constexpr Duration kSaversPatience = 10min;
 constexpr Duration kLongestWindow = 30s;
 constexpr double kBackupChance = 0.3;
 constexpr double kLossChance = 0.2;
+constexpr double kLeapChance = 0.1;
 
 class Run {
  public:
@@ -56,6 +59,8 @@ class Run {
         backups_->restore_in_place(last_end_ + kLongestWindow);
       } else if (stage_.random.chance(kLossChance)) {
         suffer_loss(stage_, last_end_ + kLongestWindow, publications_);
+      } else if (stage_.random.chance(kLeapChance)) {
+        suffer_leap(stage_, last_end_ + kLongestWindow);
       }
     });
     Verdict verdict{stage_.failure, stage_.scenario.describe(), stage_.counters, stage_.random.next()};
@@ -102,6 +107,7 @@ class Run {
     run_until("the erasures", kPatience, [&] { return eraser_.finished(); });
     run_until("the corrections", kPatience,
               [&] { return std::ranges::all_of(correctors_, &Corrector::finished); });
+    run_until("the long writes", kPatience, [&] { return long_writes_.finished(); });
     last_end_ = floor_to(stage_.scenario.event_time(stage_.world.elapsed()), 1s) + kLongestWindow;
     feeds_.finish(last_end_ + kLongestWindow);
     run_until("the feeds to finish", kPatience, [&] { return feeds_.finished(); });
@@ -206,6 +212,7 @@ class Run {
       }
       if (faults_) faults_->tick();
       feeds_.tick();
+      long_writes_.tick();
       sql_.tick();
       column_adder_.tick();
       for (Corrector& corrector : correctors_) corrector.tick();
@@ -229,6 +236,7 @@ class Run {
 
   Stage stage_;
   Feeds feeds_{stage_};
+  LongWrites long_writes_{stage_};
   SqlClients sql_{stage_};
   ColumnAdder column_adder_{stage_};
   std::list<Corrector> correctors_;

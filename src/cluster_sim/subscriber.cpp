@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "window/definition/cursor.h"
+
 namespace millrace::simulation {
 namespace {
 
@@ -20,6 +22,7 @@ Subscriber::Subscriber(Stage& stage, const ViewSpec& view)
       view_(view),
       emit_(stage.random.pick(kEmits)),
       dawdles_(stage.random.chance(0.3)),
+      takes_cursors_of_progress_(stage.random.chance(0.5)),
       seat_(stage) {}
 
 void Subscriber::tick() {
@@ -47,6 +50,7 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
   window::SubscribeRequest request{.views = {view}, .emit = emit_, .from = kBeforeAllWindows};
   if (cursor_.empty()) {
     latest_.clear();
+    passed_by_.reset();
     final_through_ = kBeginningOfTime;
   } else {
     request.after = {cursor_};
@@ -55,7 +59,7 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
   partial_.clear();
   removed_.clear();
   had_here_.clear();
-  resumed_after_ = final_through_;
+  sent_through_ = cursor_.empty() ? kBeginningOfTime : window::Cursor::parse(cursor_).through;
   reading_on_ = at;
   reading_since_ = stage_.world.elapsed();
   try {
@@ -82,13 +86,12 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
 }
 
 void Subscriber::take(const window::Event& event) {
-  if (event.type == window::Event::Type::kProgress) {
-    spdlog::debug("{} is final through {}, the watermark is {}, and it waits for {}", view_.name,
-                  show(event.final_through.value_or(kBeginningOfTime)),
-                  show(event.watermark.value_or(kBeginningOfTime)), fmt::join(event.waiting_for, ", "));
-    if (event.final_through > final_through_) passed_by_ = event.view->replacement;
-    return pass_through(event.final_through.value_or(kBeginningOfTime));
+  // Progress that was not kept in a cursor spoke of the former query. The new one goes on from the cursor,
+  // and may have rows in the windows that were empty. Under one query, nothing ever comes behind progress.
+  if (passed_by_ && *passed_by_ != event.view->replacement) {
+    final_through_ = std::min(final_through_, sent_through_);
   }
+  if (event.type == window::Event::Type::kProgress) return take_progress(event);
   if (event.type == window::Event::Type::kChanged) {
     // All windows are within restate_within, so their rows must follow unless retention takes them.
     spdlog::debug("{} has changed from {} to {}", view_.name, show(event.window.begin),
@@ -100,8 +103,7 @@ void Subscriber::take(const window::Event& event) {
       if (event.window.begin < end && end <= event.window.end) read_again_.insert(end);
     }
     ++stage_.counters["periods_changed"];
-    if (!event.cursor.empty()) cursor_ = event.cursor;
-    return;
+    return take_cursor(event);
   }
   // What came by a former query is not compared with what comes by the new one.
   if (std::exchange(replacement_, event.view->replacement) != event.view->replacement) had_here_.clear();
@@ -114,22 +116,35 @@ void Subscriber::take(const window::Event& event) {
   if (event.more) return;
   if (emit_ == Emit::kChanges) partial_ = with_changes(event);
   spdlog::debug("{} has a {} window ending at {}", view_.name, name_of(event.status), show(event.window.end));
-  if (!event.cursor.empty()) cursor_ = event.cursor;
+  take_cursor(event);
   sightings_.push_back(
       {&view_, event.window.end, event.status, std::exchange(partial_, {}), {}, stage_.model.now(), {}});
-  // Progress gives no cursor. So a window that the former query had left empty can lie after the one that it
-  // resumed from.
-  const bool is_of_new_query = event.status == Status::kFinal && event.window.end <= resumed_after_ &&
-                               replacement_ > passed_by_ &&
-                               latest_.lower_bound(event.window.end) == latest_.end();
-  if (event.status == Status::kFinal && !is_of_new_query) {
+  if (event.status == Status::kFinal) {
     take_final(event.window.end, sightings_.back().rows);
-  } else if (event.status == Status::kRestated || is_of_new_query) {
+  } else if (event.status == Status::kRestated) {
     take_restated(event.window.end, sightings_.back().rows);
   } else {
     require(emit_ == Emit::kAll && !latest_.contains(event.window.end),
             "the window of {} ending at {} was revised out of turn", view_.name, show(event.window.end));
   }
+}
+
+void Subscriber::take_progress(const window::Event& event) {
+  spdlog::debug("{} is final through {}, the watermark is {}, and it waits for {}", view_.name,
+                show(event.final_through.value_or(kBeginningOfTime)),
+                show(event.watermark.value_or(kBeginningOfTime)), fmt::join(event.waiting_for, ", "));
+  if (event.final_through > final_through_ && !passed_by_) passed_by_ = event.view->replacement;
+  pass_through(event.final_through.value_or(kBeginningOfTime));
+  sent_through_ = std::max(sent_through_, event.final_through.value_or(kBeginningOfTime));
+  if (takes_cursors_of_progress_) take_cursor(event);
+}
+
+void Subscriber::take_cursor(const window::Event& event) {
+  if (event.cursor.empty()) return;
+  cursor_ = event.cursor;
+  const Timestamp through = window::Cursor::parse(cursor_).through;
+  sent_through_ = std::max(sent_through_, through);
+  if (through >= final_through_) passed_by_.reset();
 }
 
 WindowRows Subscriber::with_changes(const window::Event& event) {

@@ -22,6 +22,8 @@ class Subscriber {
  private:
   Task<> follow(node::Node& node, size_t at, window::ViewPtr view, uint64_t seat);
   void take(const window::Event& event);
+  void take_progress(const window::Event& event);
+  void take_cursor(const window::Event& event);
   WindowRows with_changes(const window::Event& event);
   void take_final(Timestamp end, WindowRows rows);
   void take_restated(Timestamp end, WindowRows rows);
@@ -33,6 +35,7 @@ class Subscriber {
   const ViewSpec& view_;
   const window::Emit emit_;
   const bool dawdles_;
+  const bool takes_cursors_of_progress_;  // As a browser does.
   Seat seat_;
   std::optional<size_t> reading_on_;
   Duration reading_since_{};
@@ -42,10 +45,11 @@ class Subscriber {
   WindowRows removed_;        // Likewise.
   uint32_t restatement_ = 0;  // The highest that it has had.
   uint32_t replacement_ = 0;  // Of the view in its last window.
-  uint32_t passed_by_ = 0;    // Likewise, when progress last passed a window.
   Moment began_at_;           // Retention may have taken windows until then.
   Timestamp final_through_ = kBeginningOfTime;
-  Timestamp resumed_after_ = kBeginningOfTime;  // What that was when it last resumed.
+  // Of the view whose progress first went beyond `cursor_`, if any has.
+  std::optional<uint32_t> passed_by_;
+  Timestamp sent_through_ = kBeginningOfTime;  // By the present subscription, which began at `cursor_`.
   Windows latest_;
   // The closed windows that have come since it last resumed, and when each was last restated.
   std::map<Timestamp, std::optional<Duration>> had_here_;
