@@ -37,6 +37,8 @@ void Epilogue::insert(Timestamp time, bool is_safe) {
   }
   sql(fmt::format("INSERT INTO readings (meter, ts, load, version, feeder) VALUES {}",
                   fmt::join(values, ", ")));
+  // After a long run, retention's edge has overtaken the event time, and the rows may have been set aside.
+  if (time < stage_.scenario.kept_from(stage_.world.elapsed())) return;
   for (const Row& row : rows) {
     if (is_safe && !readings.may_be_erased(row.key))
       readings.on_outcome(row, partition::Outcome::kSaved, sent_at);
