@@ -423,8 +423,7 @@ Task<std::vector<std::string>> erase(Context context, partition::TablePtr table,
   keys = co_await offload(context.runtime(), Priority::kScan, [keys] { return distinct(keys); });
   Erasure erasure(context, table,
                   {keys, before.value_or(now), before == now ? now + 1us : now, table->hash_key});
-  std::vector<std::string> warnings = co_await erasure.run();
-  co_return warnings;
+  co_return co_await erasure.run();
 }
 
 }  // namespace millrace::erasure
