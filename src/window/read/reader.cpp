@@ -448,8 +448,6 @@ Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
     stretch.window_versions = co_await unsaved_.load(saved_reader_, saved_in, windows, groups_);
     if (stretch.window_versions.size() == windows.size()) stretch.rest = rest;
   } catch (const Error& error) {
-    if (error.is(sqlstate::kUndefinedTable) && context_.views.exists(view_->id()))
-      throw Error(kClockMoved, "view \"{}\" no longer saves its windows", view_->def->name);
     if (!request_.allow_incomplete || !error.is(sqlstate::kUnavailable)) throw;
     saved_state_ = SavedState::kUnreachable;
     left_out_ = error;
@@ -526,7 +524,9 @@ Task<SharedWindowVersion> WindowReader::next_window_version() {
       deadline = context_.runtime.now() + kClockMovedPatience;
       continue;
     } catch (const Error& error) {
-      if (!error.is(kClockMoved)) throw;
+      // Resetting a view's retention drops the table of its saved windows, a moment before the clock says so.
+      const bool lost_saved_table = error.is(sqlstate::kUndefinedTable) && context_.views.exists(view_->id());
+      if (!error.is(kClockMoved) && !lost_saved_table) throw;
       if (context_.runtime.now() >= deadline) throw Error(sqlstate::kUnavailable, "{}", error.message());
     }
     co_await sleep(context_.runtime, 50ms);

@@ -113,7 +113,9 @@ Task<Batch> fetch_part(const Context& context, const View& view, ReadSavedRows r
   try {
     found = co_await fetch(context, std::move(request), cutoff);
   } catch (const Error& error) {
-    // The parts that were given cannot be taken back.
+    // The parts that were given cannot be taken back, so the caller must begin again.
+    if (error.is(sqlstate::kUndefinedTable) && context.views.exists(view.id()))
+      throw Error(sqlstate::kUnavailable, "view \"{}\" no longer saves its windows", view.def->name);
     throw error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
   }
   const std::string& name = view.def->name;

@@ -1,0 +1,41 @@
+// Reads of a roll-up whose retention is reset meanwhile, which drops the table of its saved windows.
+#include "cluster_sim/tests/script.h"
+
+namespace millrace::simulation {
+namespace {
+
+using ResetRetention = Script;
+
+TEST_F(ResetRetention, AReadThatPatchesSavedWindowsGoesOnFromTheRecords) {
+  constexpr int kWindows = 200;
+  sql("CREATE TABLE r (meter int, ts timestamptz, PRIMARY KEY (meter, ts)) "
+      "WITH (event_time = 'ts', partitions = 2)");
+  sql("INSERT INTO r SELECT 0, {} + g * interval '1 second' FROM generate_series(1, {}) g", at(0), kWindows);
+  sql("CALL seal('r', {})", at(10 * kWindows));
+  sql("CREATE MATERIALIZED VIEW v AS SELECT window_end, count(*) AS n FROM TUMBLE(r, ts, '1 second') "
+      "GROUP BY 1");
+  world.conditions = {.latency_max = 30ms, .job_delay_max = 50ms};
+  int late = 0;
+  keep_running([&] {
+    ++late;
+    return fmt::format("INSERT INTO r VALUES ({}, {})", late, at(late * 37 % kWindows));
+  });
+  int reads = 0;
+  for (int reader = 0; reader < 4; ++reader) {
+    keep_running([&] {
+      ++reads;
+      return "SELECT sum(n) FROM v";
+    });
+  }
+  for (int round = 0; round < 12; ++round) {
+    sql("ALTER MATERIALIZED VIEW v SET (retention = '10 years')");
+    world.run_for(6s);
+    sql("ALTER MATERIALIZED VIEW v RESET (retention)");
+    const int before = reads;
+    ASSERT_TRUE(world.run_until([&] { return reads >= before + 8; }, 60s));
+  }
+  EXPECT_GT(nodes.counters()["window_patched_reads_total"], 0);
+}
+
+}  // namespace
+}  // namespace millrace::simulation
