@@ -355,6 +355,32 @@ class DimensionIndex::Layer {
   mutable std::weak_ptr<const Base> flagged_in_;
 };
 
+// A lookup that meets a deleted row goes on to the row before it, so a long run of deleted rows would be
+// walked once for each record. This remembers, for a sample of them, the time at which their run ends.
+class DimensionIndex::Shortcuts {
+ public:
+  using Deleted = std::pair<size_t, uint32_t>;  // A layer, and a slot in it.
+
+  // One in 16 is.
+  static bool is_sampled(Deleted row) { return row.second * 0x9e3779b9U >> 28 == 0; }
+
+  std::optional<int64_t> find(Deleted row) const {
+    const std::scoped_lock lock(mutex_);
+    const auto found = times_.find(row);
+    return found == times_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  void add(std::span<const Deleted> rows, int64_t time) {
+    if (rows.empty()) return;
+    const std::scoped_lock lock(mutex_);
+    for (const Deleted& row : rows) times_.emplace(row, time);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  boost::unordered_flat_map<Deleted, int64_t> times_;
+};
+
 DimensionIndex::BasePtr DimensionIndex::build(std::vector<uint32_t> key, const Batch& rows,
                                               const Account& account) {
   return std::make_shared<Base>(std::move(key), rows, account);
@@ -391,7 +417,7 @@ size_t DimensionIndex::rows_of(const Layers& layers) {
 }
 
 DimensionIndex::DimensionIndex(BasePtr base, Layers layers)
-    : base_(std::move(base)), layers_(std::move(layers)) {
+    : base_(std::move(base)), layers_(std::move(layers)), shortcuts_(std::make_shared<Shortcuts>()) {
   for (const auto& layer : layers_) layer->flag_in(base_);
 }
 
@@ -415,20 +441,33 @@ Batch DimensionIndex::as_of(const Batch& keys, const Column& times,
   std::vector<const HashedRows*> hashed;
   for (size_t i = 0; i < layers_.size() && !unsure.empty(); ++i)
     hashed.push_back(&layers_[i]->hashed(base.key()));
+  std::vector<Shortcuts::Deleted> passed;
   for (const uint32_t row : unsure) {
     const HashedRows* source = nullptr;
     uint32_t slot = 0;
-    // The row before one that was deleted holds in its stead.
-    for (bool is_deleted = true; is_deleted;) {
-      const int64_t time = source == nullptr ? probes.times[row] : (*source)[slot].valid_from - 1;
-      std::tie(source, slot, is_deleted) = std::tuple(&base, base.find(probes, row, time), false);
+    int64_t time = probes.times[row];
+    passed.clear();
+    while (true) {
+      std::tie(source, slot) = std::tuple(&base, base.find(probes, row, time));
+      std::optional<Shortcuts::Deleted> deleted;
       for (size_t i = 0; i < hashed.size(); ++i) {
         const uint32_t found = hashed[i]->find(probes, row, time);
         const Slot& newer = (*hashed[i])[found];
         if (found == 0 || (slot != 0 && newer.valid_from < (*source)[slot].valid_from)) continue;
-        std::tie(source, slot, is_deleted) = std::tuple(hashed[i], found, layers_[i]->deletes[newer.values]);
+        std::tie(source, slot) = std::tuple(hashed[i], found);
+        deleted = layers_[i]->deletes[newer.values] ? std::optional(std::pair(i, found)) : std::nullopt;
+      }
+      if (!deleted) break;
+      // The row before one that was deleted holds in its stead.
+      time = (*source)[slot].valid_from - 1;
+      if (!Shortcuts::is_sampled(*deleted)) continue;
+      if (const std::optional<int64_t> end_of_run = shortcuts_->find(*deleted)) {
+        time = *end_of_run;
+      } else {
+        passed.push_back(*deleted);
       }
     }
+    shortcuts_->add(passed, time);
     slot == 0 ? answers.set_missing(row) : answers.set(row, *source, slot);
   }
   const auto leave_out_nulls = [&](const Column& column) {

@@ -36,8 +36,11 @@ class DimensionIndex final : public Dimension {
   bool add_series_changed(const DimensionIndex& other, std::vector<Batch>& series) const;
 
  private:
+  class Shortcuts;
+
   BasePtr base_;
   Layers layers_;
+  std::shared_ptr<Shortcuts> shortcuts_;
 };
 
 }  // namespace millrace::partition

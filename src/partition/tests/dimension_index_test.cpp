@@ -88,6 +88,25 @@ TEST_P(DimensionIndexTest, EveryStateKeepsItsOwnRows) {
   }
 }
 
+// If each lookup walked back over all the deleted rows, this would take hours.
+TEST_P(DimensionIndexTest, LookupsLeapOverALongRunOfDeletedRows) {
+  constexpr int64_t kRows = 400'000;
+  constexpr int64_t kKept = kRows / 2;
+  std::map<Key, std::string> rows;
+  for (int64_t time = 0; time < kRows; ++time) rows[{1, time}] = "x";
+  const Batch all = batch_of(rows);
+  rows.erase({1, kKept});
+  DimensionIndex::Layers layers;
+  DimensionIndex::add_change(layers, 0, key, lsm::project(batch_of(rows), key), batch_of({}));
+  const Batch found =
+      DimensionIndex(DimensionIndex::build(key, all), layers)
+          .as_of(lsm::project(all, std::array{1U}), all.columns[2], std::array{DimensionColumn{2, kTime}});
+  for (int64_t time = 0; time < kRows; ++time) {
+    ASSERT_EQ(found.columns[0].is_null(time), time < kKept);
+    ASSERT_EQ(found.columns[0].as<int64_t>()[time], time < kKept ? 0 : kKept);
+  }
+}
+
 TEST_P(DimensionIndexTest, NullJoinsNothing) {
   const DimensionIndex index(DimensionIndex::build(key, batch_of({{{0, -1}, "zero"}})));
   BatchBuilder asked(std::array{series_type(), kTime});
