@@ -171,7 +171,13 @@ void Feeds::make_readings(Feed& feed) {
     Timestamp time = feed.made_through + (straggles ? -random.between(1us, Scenario::kStragglerAge)
                                                     : random.between(0s, now - feed.made_through + 1s));
     // Whole seconds are the edges of windows.
-    if (random.chance(0.1)) time = floor_to(time, 1s) + 1s;
+    // Windows begin on whole seconds, and the rows of dimensions a little before some of them.
+    if (random.chance(0.1)) {
+      time = floor_to(time, 1s) + 1s;
+    } else if (stage_.scenario.has_dimensions && random.chance(0.2)) {
+      constexpr Duration kEarlier = Scenario::kErasureGrain / 2;
+      time = floor_to(time + kEarlier, 1s) + 1s - kEarlier;
+    }
     make_reading(feed, time, straggles);
   }
   if (!stage_.scenario.allowed_lateness && random.chance(0.15)) {

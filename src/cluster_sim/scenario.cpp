@@ -25,6 +25,7 @@ ViewSpec draw_view(sim::Random& random, size_t number, bool may_join) {
           .by_meter = random.chance(0.35),
           .wiring = may_join ? random.pick(kJoins) : Join::kNone,
           .districts = may_join ? random.pick(kJoins) : Join::kNone,
+          .joins_right = may_join && random.chance(0.4),
           .aggregates = random.pick(kAggregates),
           .load_min = random.chance(0.5) ? 0 : draw_load_min(random),
           .count_min = random.chance(0.8) ? 1 : 3,

@@ -27,8 +27,9 @@ std::string input_of(const ViewSpec& view) {
   const auto add_join = [&](Join join, std::string_view rest) {
     if (join != Join::kNone) text += fmt::format("{} JOIN {}", join == Join::kLeft ? " LEFT" : "", rest);
   };
-  add_join(view.wiring, "AS_OF(wiring, r.ts) w ON w.meter = r.meter");
-  add_join(view.districts, fmt::format("AS_OF(districts, r.ts) d ON d.feeder = {}.feeder",
+  const std::string_view time = view.joins_right ? "r.ts, closed => 'right'" : "r.ts";
+  add_join(view.wiring, fmt::format("AS_OF(wiring, {}) w ON w.meter = r.meter", time));
+  add_join(view.districts, fmt::format("AS_OF(districts, {}) d ON d.feeder = {}.feeder", time,
                                        view.wiring == Join::kNone ? "r" : "w"));
   return view.load_min > 0 ? fmt::format("{} WHERE load >= {}", text, view.load_min) : text;
 }

@@ -39,6 +39,7 @@ struct ViewSpec {
   bool joins_groups = false;  // It or a view under it adds up the odd groups of its source, and the even.
   Join wiring = Join::kNone;
   Join districts = Join::kNone;
+  bool joins_right = false;  // Both with closed => 'right'.
   Aggregates aggregates = Aggregates::kTop;
   int32_t load_min = 0;
   int64_t count_min = 1;

@@ -82,7 +82,7 @@ void Storage::follow(const catalog::State& state) {
   for (const auto& [id, table] : tables_) partitions.update(table);
   for (const auto& [id, views] : window::demands_of(state)) partitions.follow_views(id, views);
   for (const auto& [id, table] : tables_) {
-    partitions.follow_dimensions(id, state.views.dimensions_of(id));
+    partitions.follow_dimensions(id, state.views.joins_of(id));
     if (partition::is_small_dimension(*table))
       partitions.find(id)->follow_closing_tables(catalog::closing_tables(state, table));
   }

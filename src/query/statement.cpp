@@ -186,6 +186,7 @@ std::vector<Statement> Statement::parse(std::string_view sql) {
         pg_query__parse_result__unpack(&allocator, parsed.parse_tree.len, bytes_of(parsed.parse_tree)));
   }
   pg_query_free_protobuf_parse_result(parsed);
+  if (!script->tree && absl::AsciiStrToLower(problem).contains("at or near \"asof\"")) throw asof_join();
   if (!script->tree) throw Error(code::kSyntax, "{}", problem);
 
   std::vector<Statement> statements;

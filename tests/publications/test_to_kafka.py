@@ -275,7 +275,7 @@ def test_a_view_on_a_view_that_joins_a_dimension(shared_cluster: Cluster,
             CREATE MATERIALIZED VIEW by_main WITH (retention = '1 year') AS
               SELECT window_start, main, sum(kw) AS kw
               FROM TUMBLE({alarms.table}, ts, '10 seconds', closed => 'right') r
-              JOIN AS_OF(mains, r.ts) m ON m.meter = r.meter GROUP BY 1, 2;
+              JOIN AS_OF(mains, r.ts, closed => 'left') m ON m.meter = r.meter GROUP BY 1, 2;
             CREATE MATERIALIZED VIEW peaks AS SELECT window_end, main AS meter, max(kw) AS kw
               FROM TUMBLE(by_main, window_start, '20 seconds') GROUP BY 1, 2""".split(";"):
         alarms.node.sql(statement)

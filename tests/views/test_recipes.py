@@ -52,7 +52,7 @@ def test_every_recipe_gives_the_right_answer(cluster: Cluster) -> None:
         connection.execute("CALL seal('readings', %s)", [end])
         answers = [cursor.fetchall() for statement in statements
                    if (cursor := connection.execute(statement.encode())).description]
-    load, outages, top, alarm, long_silent, consumption, monthly = answers
+    load, outages, top, alarm, long_silent, consumption, bill, monthly = answers
 
     assert load == [(end - ago * MINUTE, 60 * (7 + 17)) for ago in range(3)]
     assert outages == [(0, 3)]
@@ -65,6 +65,7 @@ def test_every_recipe_gives_the_right_answer(cluster: Cluster) -> None:
     values = list(registers.values())
     assert consumption == list(zip(registers, [None, *(b - a for a, b in zip(values, values[1:]))]))
 
+    assert bill == [(30 * sum(reading.meter_id == 1 for reading in readings),)]
     months: Counter[datetime] = Counter()
     for reading in readings:
         months[local_day(reading.ts).replace(day=1)] += reading.load_kw // 60 * (reading.district_id == 0)

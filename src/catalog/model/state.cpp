@@ -9,6 +9,21 @@
 namespace millrace::catalog {
 namespace {
 
+using JoinKey = std::tuple<uint32_t, uint32_t, bool>;  // See Views::join_counts_.
+
+std::vector<JoinKey> join_keys_of(const ViewDef& view) {
+  std::vector<JoinKey> keys;
+  for (size_t place = 0; place < view.dimensions.size(); ++place) {
+    const auto sides = place < view.join_sides.size() ? view.join_sides[place] : partition::JoinSides();
+    if (sides.left) keys.emplace_back(view.table, view.dimensions[place], false);
+    if (sides.right) keys.emplace_back(view.table, view.dimensions[place], true);
+  }
+  return keys;
+}
+
+}  // namespace
+namespace {
+
 bool has_directly(const State& state, const User& user, Right right, uint32_t relation) {
   if (user.has(right, relation)) return true;
   const auto view = find(state.views, relation);
@@ -43,10 +58,19 @@ bool Views::has_any_of(uint32_t table) const { return counts_.get(table) > 0; }
 
 std::set<uint32_t> Views::dimensions_of(uint32_t table) const {
   std::set<uint32_t> dimensions;
-  for (auto entry = join_counts_.lower_bound(std::pair(table, 0U));
-       entry != join_counts_.end() && entry->first.first == table; ++entry)
-    dimensions.insert(entry->first.second);
+  for (const auto& [dimension, sides] : joins_of(table)) dimensions.insert(dimension);
   return dimensions;
+}
+
+std::map<uint32_t, partition::JoinSides> Views::joins_of(uint32_t table) const {
+  std::map<uint32_t, partition::JoinSides> joins;
+  for (auto entry = join_counts_.lower_bound(JoinKey(table, 0, false));
+       entry != join_counts_.end() && std::get<0>(entry->first) == table; ++entry) {
+    const auto [own, dimension, is_right] = entry->first;
+    const partition::JoinSides side{.left = !is_right, .right = is_right};
+    joins.try_emplace(dimension, side).first->second.add(side);
+  }
+  return joins;
 }
 
 void Views::for_each_change_since(const Views& before,
@@ -65,10 +89,7 @@ void Views::put(const std::string& name, const Ptr& view) {
   by_name_.set(name, view);
   by_id_.set(view->id, view);
   counts_.set(view->table, counts_.get(view->table) + 1);
-  for (const uint32_t dimension : view->dimensions) {
-    const std::pair join(view->table, dimension);
-    join_counts_.set(join, join_counts_.get(join) + 1);
-  }
+  for (const JoinKey& join : join_keys_of(*view)) join_counts_.set(join, join_counts_.get(join) + 1);
   plan_bytes_ += view->plan.size();
   text_bytes_ += catalog::text_bytes(*view);
 }
@@ -83,8 +104,7 @@ void Views::erase(std::string_view name) {
     left > 0 ? counts.set(key, left) : counts.erase(key);
   };
   count_down(counts_, view->table);
-  for (const uint32_t dimension : view->dimensions)
-    count_down(join_counts_, std::pair(view->table, dimension));
+  for (const JoinKey& join : join_keys_of(*view)) count_down(join_counts_, join);
   plan_bytes_ -= view->plan.size();
   text_bytes_ -= catalog::text_bytes(*view);
 }

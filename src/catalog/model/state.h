@@ -12,6 +12,7 @@
 #include "catalog/model/publication.h"
 #include "catalog/model/user.h"
 #include "column/column.h"
+#include "partition/table/join_sides.h"
 #include "partition/table/table.h"
 
 namespace millrace::catalog {
@@ -83,6 +84,9 @@ struct ViewDef {
   uint32_t source = 0;
   Since<7> since_7;
   Bytes former_windows;  // See window/definition/replacement.h.
+  Since<8> since_8;
+  // How it joins each of `dimensions`. Empty if no join is closed on the right.
+  std::vector<partition::JoinSides> join_sides;
 };
 
 // A query with a name, which runs whenever it is read.
@@ -231,6 +235,7 @@ class Views {
   bool has_any_of(uint32_t table) const;
   // Those that the table's views join.
   std::set<uint32_t> dimensions_of(uint32_t table) const;
+  std::map<uint32_t, partition::JoinSides> joins_of(uint32_t table) const;
   uint64_t plan_bytes() const { return plan_bytes_; }
   // Their names, SQL and columns, as catalog/model/room.h counts them.
   uint64_t text_bytes() const { return text_bytes_; }
@@ -249,8 +254,9 @@ class Views {
  private:
   PersistentMap<std::string, Ptr> by_name_;
   PersistentMap<uint32_t, Ptr> by_id_;
-  PersistentMap<uint32_t, size_t> counts_;                            // By table.
-  PersistentMap<std::pair<uint32_t, uint32_t>, size_t> join_counts_;  // By table and dimension.
+  PersistentMap<uint32_t, size_t> counts_;  // By table.
+  // By table, dimension, and whether the join is closed on the right.
+  PersistentMap<std::tuple<uint32_t, uint32_t, bool>, size_t> join_counts_;
   uint64_t plan_bytes_ = 0;
   uint64_t text_bytes_ = 0;
 };

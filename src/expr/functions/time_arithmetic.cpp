@@ -174,6 +174,11 @@ void add_operators(Registry& registry) {
   });
   define(registry, "-", [](Timestamp a, Timestamp b) { return difference(micros(a), micros(b)); });
 
+  // For AS_OF(..., closed => 'right'). Infinite times stay as they are.
+  define(registry, "just before", [](Timestamp time) {
+    return time <= kBeginningOfTime || time >= kEndOfTime ? time : time - 1us;
+  }).never_fails();
+
   define(registry, "+", sum);
   define(registry, "-", [](Interval a, Interval b) { return sum(a, negative(b)); });
   define(registry, "-", negative);

@@ -177,7 +177,7 @@ void Host::forget_spare_dimensions() {
   dimension_copies_->forget_unless([&](TableId dimension) { return joined.contains(dimension); });
 }
 
-void Host::follow_dimensions(TableId table, std::set<TableId> joined) {
+void Host::follow_dimensions(TableId table, std::map<TableId, JoinSides> joined) {
   if (colocated_.contains(table)) return;
   const std::shared_ptr<HostedTable> hosted = find(table);
   ColocatedDimensions dimensions{.epoch = hosted->table()->epoch, .joined = std::move(joined)};

@@ -43,7 +43,7 @@ class Host {
   // Call for every table after update(), with each version of the catalog.
   void follow_views(TableId table, ViewDemands views);
   // Likewise. `joined` are the dimensions that its views join.
-  void follow_dimensions(TableId table, std::set<TableId> joined);
+  void follow_dimensions(TableId table, std::map<TableId, JoinSides> joined);
   // Those whose wall clocks count, in an order that is the same on every node.
   void follow_nodes(std::vector<Address> nodes) { poll_.follow_nodes(std::move(nodes)); }
   // Deletes all that this node holds of a table.

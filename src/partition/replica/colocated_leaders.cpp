@@ -58,7 +58,9 @@ void ColocatedLeaders::follow_catalog() {
           {id, types_of(table->schema), table->key, partition_.group_.next_index(), false, known.epoch});
   }
   for (AttachedDimension& dimension : all) {
-    if (known.joined.contains(dimension.id)) {
+    if (const auto joined = known.joined.find(dimension.id); joined != known.joined.end()) {
+      if (!dimension.is_joined || dimension.epoch < known.epoch) dimension.sides = joined->second;
+      dimension.sides.add(joined->second);
       dimension.is_joined = true;
       dimension.epoch = known.epoch;
     } else if (dimension.epoch < known.epoch && !dimension.is_pending()) {
@@ -143,10 +145,11 @@ Task<> ColocatedLeaders::rejoin(Led& led) {
 
   const ColocatedStore& store = *partition_.store_.colocated(led.id);
   const Timestamp from = attached(led.id)->pending_from;
+  const JoinSides sides = attached(led.id)->sides;
   const auto search = std::make_shared<RejoinSearch>(
       *partition_.context_.table, records.shape().types, records.snapshot(),
       RejoinSearch::Change{store.rows.records().shape().types, from, store.in_effect(), store.cache.state(),
-                           store.pending_keys()});
+                           store.pending_keys(), sides});
   std::erase_if(led.unsearched, [&](const auto& entry) { return entry.first <= records.position(); });
   // Finals or reads may be waiting.
   const Priority priority =
@@ -162,7 +165,8 @@ Task<> ColocatedLeaders::rejoin(Led& led) {
     co_await sleep(runtime, kRetryPause);
   for (const auto& [index, logged] : std::exchange(led.unsearched, {})) search->add_entry(logged, false);
   led.is_rejoining = false;
-  log_rejoin(led, *search);
+  // A view that has come meanwhile may join records that the search has passed over.
+  sides.includes(attached(led.id)->sides) ? log_rejoin(led, *search) : start_rejoin(led);
 }
 
 void ColocatedLeaders::log_rejoin(Led& led, const RejoinSearch& search) {

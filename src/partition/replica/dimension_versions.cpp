@@ -15,8 +15,9 @@ auto is_restored_from(const DimensionCopies::Copy& copy) {
 }  // namespace
 
 bool DimensionVersions::follow(const DimensionCopies& copies, std::span<const TableId> joined,
-                               std::span<const TableId> awaited, uint32_t ids_drawn,
-                               std::vector<DimensionVersion>& versions, consensus::LogIndex next) {
+                               const std::map<TableId, JoinSides>& sides, std::span<const TableId> awaited,
+                               uint32_t ids_drawn, std::vector<DimensionVersion>& versions,
+                               consensus::LogIndex next) {
   const auto is_fresh = [&](TableId dimension) {
     return copies.latest(dimension) != nullptr && copies.latest(dimension)->asked_at >= leads_since_;
   };
@@ -35,7 +36,7 @@ bool DimensionVersions::follow(const DimensionCopies& copies, std::span<const Ta
     const DimensionCopies::Copy& copy = *copies.latest(dimension);
     for (const TimeRange times : changed_times(dimension, copy, logged)) {
       differing_.insert(dimension);
-      differences_.push_back({times});
+      differences_.push_back({sides.at(dimension).times_joining(times)});
     }
     std::erase_if(versions, is_restored_from(copy));
     DimensionVersion& version = versions.emplace_back(copy.version);

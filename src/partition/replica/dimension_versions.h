@@ -20,8 +20,8 @@ class DimensionVersions {
   // catalog is behind, or its copy of one that is `awaited`. Any other whose copy is behind keeps its
   // version, and snapshots lack it.
   bool follow(const DimensionCopies& copies, std::span<const TableId> joined,
-              std::span<const TableId> awaited, uint32_t ids_drawn, std::vector<DimensionVersion>& versions,
-              consensus::LogIndex next);
+              const std::map<TableId, JoinSides>& sides, std::span<const TableId> awaited, uint32_t ids_drawn,
+              std::vector<DimensionVersion>& versions, consensus::LogIndex next);
   // The versions are logged once this is committed.
   consensus::LogIndex logged_at() const { return taken_.empty() ? 0 : taken_.back().from; }
   // Whether the next entry must have changes, and adds them to those. `expired_before` is as in Change.

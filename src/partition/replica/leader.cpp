@@ -233,8 +233,9 @@ bool Leader::has_uncommitted_changes() const {
 
 std::optional<consensus::LogIndex> Leader::follow_small_dimensions(std::span<const TableId> awaited) {
   const consensus::LogIndex next = group_.next_index();
-  if (!small_dimensions_.follow(context_.dimension_copies, context_.views->small_dimensions, awaited,
-                                context_.views->ids_drawn, header_.small_dimensions, next))
+  if (!small_dimensions_.follow(context_.dimension_copies, context_.views->small_dimensions,
+                                context_.colocated.joined, awaited, context_.views->ids_drawn,
+                                header_.small_dimensions, next))
     return std::nullopt;
   if (small_dimensions_.logged_at() == next) amend([](PartitionState& /*changed already*/) {});
   return small_dimensions_.logged_at();

@@ -86,13 +86,25 @@ Rows RejoinSearch::differing(const Batch& records) const {
   columns.reserve(change_.types.size());
   for (const Type type : change_.types) columns.emplace_back(columns.size(), type);
   const Batch series = lsm::project(records, hash_key_);
-  const Batch before = change_.before->as_of(series, records.columns[shape_.time], columns);
-  const Batch after = change_.after->as_of(series, records.columns[shape_.time], columns);
-  return rows_where(records.rows, [&](size_t row) {
-    return std::ranges::any_of(columns, [&](DimensionColumn column) {
-      return !identical_values(before.columns[column.number], row, after.columns[column.number], row);
-    });
-  });
+  std::vector<bool> differs(records.rows);
+  const auto compare_at = [&](const Column& times) {
+    const Batch before = change_.before->as_of(series, times, columns);
+    const Batch after = change_.after->as_of(series, times, columns);
+    for (size_t row = 0; row < records.rows; ++row) {
+      differs[row] =
+          differs[row] || std::ranges::any_of(columns, [&](DimensionColumn column) {
+            return !identical_values(before.columns[column.number], row, after.columns[column.number], row);
+          });
+    }
+  };
+  const Column& times = records.columns[shape_.time];
+  if (change_.sides.left) compare_at(times);
+  if (change_.sides.right) {
+    ColumnBuilder just_before(times.type);
+    for (const int64_t time : times.as<int64_t>()) just_before.add(time - 1);
+    compare_at(just_before.view());
+  }
+  return rows_where(records.rows, [&](size_t row) -> bool { return differs[row]; });
 }
 
 void RejoinSearch::remove(const lsm::ErasureRules& rules) {

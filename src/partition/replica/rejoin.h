@@ -16,6 +16,7 @@ class RejoinSearch {
     DimensionPtr before;
     DimensionPtr after;
     std::vector<Batch> keys;  // Of the rows in which those two differ.
+    JoinSides sides;
   };
 
   RejoinSearch(const TableDef& table, std::vector<Type> types, lsm::Snapshot records, Change change);

@@ -71,8 +71,13 @@ void Replica::maintain_dimensions() {
 
 bool Replica::has_joined_colocated() const {
   return std::ranges::all_of(std::views::keys(context_.colocated.tables), [this](TableId id) {
-    return !context_.colocated.joined.contains(id) ||
-           (store_.colocated(id) != nullptr && store_.colocated(id)->in_effect());
+    const auto joined = context_.colocated.joined.find(id);
+    if (joined == context_.colocated.joined.end()) return true;
+    const auto traces_changes = [&](const AttachedDimension& logged) {
+      return logged.id == id && logged.sides.includes(joined->second);
+    };
+    return store_.colocated(id) != nullptr && store_.colocated(id)->in_effect() &&
+           std::ranges::any_of(store_.header().colocated, traces_changes);
   });
 }
 

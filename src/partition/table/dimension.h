@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "partition/table/join_sides.h"
 #include "partition/table/table.h"
 
 namespace millrace::partition {
@@ -87,6 +88,8 @@ struct AttachedDimension {
   Epoch epoch = 0;
   // The earliest valid_from among the changes that are logged and have yet to take effect in joins.
   Timestamp pending_from = kEndOfTime;
+  Since<8> since_8;
+  JoinSides sides;  // If it is joined. Like that, one is taken back only under a later epoch.
 
   bool is_pending() const { return pending_from < kEndOfTime; }
   bool operator==(const AttachedDimension&) const = default;
@@ -119,7 +122,7 @@ struct DimensionVersion {
 struct ColocatedDimensions {
   Epoch epoch = 0;  // That table's.
   std::map<TableId, TablePtr> tables;
-  std::set<TableId> joined;
+  std::map<TableId, JoinSides> joined;  // By its views. It has the small ones too.
 };
 
 }  // namespace millrace::partition

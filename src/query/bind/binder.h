@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/access/login.h"
+#include "query/bind/interval_ends.h"
 #include "query/parse/syntax.h"
 #include "query/plan/plan.h"
 #include "query/service.h"
@@ -83,6 +84,7 @@ struct Binder {
   bool hides_rows = false;  // It reads a view over something that the user may not read.
   // Otherwise the statement may run by this node's copy while the catalog is out of reach.
   bool needs_confirmed_catalog = false;
+  IntervalEnds interval_ends;
   // The calls that are whole columns of a SELECT statement. Only these may be calls of set_config, since it
   // is plain when they run.
   std::set<const PgQuery__FuncCall*> outermost_calls;

@@ -108,6 +108,19 @@ bool is_computed_from(const Scope& scope, const Node* node) {
   }
 }
 
+// The grammar takes the ASOF of `a ASOF JOIN b` for an alias, and the join would then match every row.
+bool ends_in_asof(const Node& item) {
+  const PgQuery__Alias* alias = nullptr;
+  if (is(&item, PG_QUERY__NODE__NODE_JOIN_EXPR)) {
+    const PgQuery__JoinExpr& join = *item.join_expr;
+    return !join.quals && join.n_using_clause == 0 && ends_in_asof(*join.rarg);
+  }
+  if (is(&item, PG_QUERY__NODE__NODE_RANGE_VAR)) alias = item.range_var->alias;
+  if (is(&item, PG_QUERY__NODE__NODE_RANGE_FUNCTION)) alias = item.range_function->alias;
+  if (is(&item, PG_QUERY__NODE__NODE_RANGE_SUBSELECT)) alias = item.range_subselect->alias;
+  return alias != nullptr && alias->aliasname == std::string_view("asof");
+}
+
 class FromBinder {
  public:
   explicit FromBinder(Level& level, const Node* where = nullptr) : level_(level), where_(where) {}
@@ -127,6 +140,8 @@ class FromBinder {
       }
       case PG_QUERY__NODE__NODE_JOIN_EXPR:
         refuse_if(node.join_expr->alias || node.join_expr->join_using_alias, "an alias for a join");
+        if (ends_in_asof(*node.join_expr->larg) && !level_.binder.environment.catalog_outside_view)
+          throw asof_join();
         return join(item(*node.join_expr->larg, before), *node.join_expr->rarg, node.join_expr, before);
       default:
         unsupported(describe(node));

@@ -192,6 +192,8 @@ class SelectBinder {
     syntax_.push_back(target.val);
     values_.push_back(bind_expr(level_, *target.val, {"SELECT", true, true}));
     names_.push_back(*target.name ? target.name : column_name_for(*target.val));
+    if (is(target.val, PG_QUERY__NODE__NODE_COLUMN_REF))
+      level_.binder.interval_ends.note_alias(names_.back(), column_name_for(*target.val));
     modifiers_.push_back(modifier_of(level_.scope, *target.val));
   }
 

@@ -1,6 +1,7 @@
 // What a FROM clause can name: tables, views, and functions that give rows.
 #include <fmt/ranges.h>
 
+#include "base/finalized.h"
 #include "expr/types.h"
 #include "format/zone.h"
 #include "query/bind/as_of.h"
@@ -15,6 +16,7 @@
 #include "query/exec/streams/subscription_source.h"
 #include "query/parse/errors.h"
 #include "query/plan/stored_times.h"
+#include "window/definition/attribute.h"
 
 namespace millrace::query {
 namespace {
@@ -189,6 +191,13 @@ std::vector<const Node*> window_arguments(Binder& binder, const PgQuery__FuncCal
   return args;
 }
 
+bool is_closed_right(Binder& binder, const Node* argument) {
+  const std::string closed = text_argument(binder, argument).value_or("left");
+  if (closed != "left" && closed != "right")
+    throw Error(sqlstate::kInvalidParameter, "closed must be 'left' or 'right', not '{}'", closed);
+  return closed == "right";
+}
+
 Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, const PgQuery__Alias* alias) {
   Binder& binder = level.binder;
   const std::vector<const Node*> args = window_arguments(binder, call, hops);
@@ -214,11 +223,8 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   // Any windows will do for describing a statement whose parameters have no values yet.
   window::WindowSpec spec =
       slide && size && offset ? window_spec(*size, *slide, zone, *offset) : window::WindowSpec{1s, 1s};
-  const std::string closed = text_argument(binder, args[6]).value_or("left");
-  if (closed != "left" && closed != "right")
-    throw Error(sqlstate::kInvalidParameter, "closed must be 'left' or 'right', not '{}'", closed);
-  spec.is_closed_right = closed == "right";
-  rows.plan.add(Hop{time->value, std::move(spec)});
+  spec.is_closed_right = is_closed_right(binder, args[6]);
+  rows.plan.add(Hop{time->value, spec});
 
   std::vector<std::string> columns;
   columns.reserve(rows.plan.width());
@@ -231,12 +237,18 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
     name.is_hidden =
         rows.scope.names[i].is_hidden || name.column == "window_start" || name.column == "window_end";
   }
+  if (spec.is_closed_right) {
+    const std::string& shown = windowed.scope.names[time - rows.scope.names.data()].column;
+    binder.interval_ends.note_alias(shown, column);
+    // A view's windows have bounds of the same names, which are no record's time.
+    if (column != "window_start" && column != "window_end") binder.interval_ends.note_window(shown);
+  }
   windowed.scope.record_order = std::move(rows.scope.record_order);
   return windowed;
 }
 
 Relation bind_as_of(Level& level, const PgQuery__FuncCall& call, const PgQuery__Alias* alias) {
-  const std::vector<const Node*> args = arrange(call, "AS_OF", {"dimension", "time"}, 2);
+  const std::vector<const Node*> args = arrange(call, "AS_OF", {"dimension", "time", "closed"}, 2);
   std::vector<std::string> table = name_argument(level.binder, *args[0]);
   if (table.size() == 3 && is_in_stored_view(level)) table.erase(table.begin());
   Relation dimension = find_relation(level, schema_in(table), table.back(), alias);
@@ -248,7 +260,16 @@ Relation bind_as_of(Level& level, const PgQuery__FuncCall& call, const PgQuery__
     throw Error(code::kTypeMismatch, "the time of AS_OF must be a timestamp, not {}", time.type.name());
   time = expr::assign(std::move(time), expr::kTimestamp, level.context());
   level.binder.infer_parameters(time);
+  if (args[2] != nullptr) refuse_until_finalized("closed in AS_OF");
+  if (is_closed_right(level.binder, args[2])) time = expr::call(window::kJustBefore, {std::move(time)});
   Relation rows = rows_in_force(std::move(dimension), table.back(), time);
+  // Stored views keep their joins, and nobody can be asked for `closed` while it is refused.
+  if (args[2] == nullptr && !is_in_stored_view(level) && is_finalized()) {
+    const Node* written = args[1];
+    while (is(written, PG_QUERY__NODE__NODE_TYPE_CAST)) written = written->type_cast->arg;
+    if (is(written, PG_QUERY__NODE__NODE_COLUMN_REF))
+      level.binder.interval_ends.note_join(table.back(), name_argument(level.binder, *written).back());
+  }
   add_scalars(inner, rows.plan);
   return rows;
 }

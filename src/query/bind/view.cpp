@@ -212,7 +212,7 @@ catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_name
     if (!names.insert(name).second)
       throw Error(code::kDuplicateColumn, "column \"{}\" specified more than once", name);
   }
-  const std::vector<uint32_t> dimensions = lookups_to_attributes(binder, query.plan);
+  const ViewJoins joins = lookups_to_attributes(binder, query.plan);
   ViewPlan plan = as_view(binder, query.plan);
   plan.revise_every = options.revise_every;
   plan.restate_within = options.restate_within;
@@ -221,10 +221,12 @@ catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_name
     refuse_labels_of_source(plan, *scan->view);
     view.table = scan->view->table;
     view.dimensions = scan->view->dimensions;
+    view.join_sides = scan->view->join_sides;
     view.source = scan->view->id;
   } else {
     view.table = std::get<TableScan>(query.plan.source).table->id;
-    view.dimensions = dimensions;
+    view.dimensions = joins.dimensions;
+    view.join_sides = joins.sides;
   }
   const partition::TableDef& table = *catalog::find(binder.environment.whole_catalog()->tables, view.table);
   return *window::compile(std::make_shared<catalog::ViewDef>(view), table)->def;

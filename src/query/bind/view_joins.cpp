@@ -65,8 +65,15 @@ class Folder {
     window::DimensionJoin join{.time = folded(lookup.time)};
     for (const Expr& key : lookup.keys) join.keys.push_back(folded(key));
     check(lookup, join);
-    join.dimension = std::ranges::find(dimensions_, lookup.dimension) - dimensions_.begin();
-    if (join.dimension == dimensions_.size()) dimensions_.push_back(lookup.dimension);
+    auto& [dimensions, sides] = joins_;
+    const bool is_right = window::is_just_before(join.time);
+    const partition::JoinSides side{.left = !is_right, .right = is_right};
+    join.dimension = std::ranges::find(dimensions, lookup.dimension) - dimensions.begin();
+    if (join.dimension == dimensions.size()) {
+      dimensions.push_back(lookup.dimension);
+      sides.push_back(side);
+    }
+    sides[join.dimension].add(side);
     binder_.note_copy(node_count(Attribute{join}.expr()) * lookup.columns.size());
     for (size_t i = 0; i < lookup.columns.size(); ++i)
       values_.push_back(Attribute{join, lookup.columns[i], lookup.types[i]}.expr());
@@ -99,7 +106,10 @@ class Folder {
     unsupported("a subquery, or a join without AS_OF, in a materialized view");
   }
 
-  const std::vector<uint32_t>& dimensions() const { return dimensions_; }
+  ViewJoins joins() const {
+    return std::ranges::any_of(joins_.sides, &partition::JoinSides::right) ? joins_
+                                                                           : ViewJoins{joins_.dimensions};
+  }
 
   // `rest` starts with the aggregate.
   Plan finish(std::span<Op> rest) {
@@ -123,7 +133,7 @@ class Folder {
 
   void check(const Lookup& lookup, const window::DimensionJoin& join) const {
     const TableDef& dimension = *std::get<TableScan>(lookup.table->source).table;
-    if (join.time != event_time()) {
+    if (window::as_written(join.time) != event_time()) {
       throw Error(sqlstate::kUnsupported,
                   "in a materialized view, the time of AS_OF must be the event time; write AS_OF({}, {})",
                   dimension.name, table_.schema[table_.event_time].name);
@@ -153,7 +163,7 @@ class Folder {
   std::vector<Expr> values_;
   std::vector<Expr> first_terms_;
   std::vector<Expr> later_terms_;
-  std::vector<uint32_t> dimensions_;
+  ViewJoins joins_;
 };
 
 }  // namespace
@@ -163,7 +173,7 @@ void advise_on_join(const Relation& left, const Relation& right, Join::Kind kind
   advise_on_side(left, false, kind);
 }
 
-std::vector<uint32_t> lookups_to_attributes(Binder& binder, Plan& plan) {
+ViewJoins lookups_to_attributes(Binder& binder, Plan& plan) {
   if (std::ranges::none_of(plan.ops, is_lookup)) return {};
   const auto aggregate =
       std::ranges::find_if(plan.ops, [](const Op& op) { return std::holds_alternative<Aggregate>(op); });
@@ -178,7 +188,7 @@ std::vector<uint32_t> lookups_to_attributes(Binder& binder, Plan& plan) {
   Folder folder(binder, plan);
   for (const Op& op : std::span(plan.ops.begin(), aggregate)) std::visit(folder, op);
   plan = folder.finish({aggregate, plan.ops.end()});
-  return folder.dimensions();
+  return folder.joins();
 }
 
 void attributes_to_lookups(const catalog::State& state, std::span<const uint32_t> dimensions,

@@ -10,7 +10,11 @@ void advise_on_join(const Relation& left, const Relation& right, Join::Kind kind
 
 // Replaces a view's lookups by attributes, and returns the dimensions that those number. Throws for a lookup
 // that a view cannot have.
-std::vector<uint32_t> lookups_to_attributes(Binder& binder, Plan& plan);
+struct ViewJoins {
+  std::vector<uint32_t> dimensions;  // These are as in catalog::ViewDef.
+  std::vector<partition::JoinSides> sides;
+};
+ViewJoins lookups_to_attributes(Binder& binder, Plan& plan);
 
 // The inverse: adds the lookups that a view needs to `records`, which has the columns that the view's inputs
 // see.

@@ -9,6 +9,7 @@
 #include "query/optimize/view_read.h"
 #include "query/parse/overloaded.h"
 #include "query/plan/fragment.h"
+#include "window/definition/attribute.h"
 
 namespace millrace::query {
 namespace {
@@ -154,8 +155,9 @@ class Explainer {
     const partition::TableDef& table = *std::get<TableScan>(lookup.table->source).table;
     Names columns;
     for (const uint32_t column : lookup.columns) columns.push_back(table.schema[column].name);
-    line("Look up {} ({}) by ({}) as of {}, {}", table.name, listed(columns), sql(lookup.keys),
-         sql({lookup.time}),
+    line("Look up {} ({}) by ({}) as of {}{}, {}", table.name, listed(columns), sql(lookup.keys),
+         sql({window::as_written(lookup.time)}),
+         window::is_just_before(lookup.time) ? ", closed on the right" : "",
          reads_dimension_first(lookup) ? "in a copy of its rows"
          : is_in_partitions_           ? "inside each partition"
                                        : "by seeking its rows");

@@ -63,6 +63,12 @@ inline Error too_many_rows() {
   return {code::kCardinality, "more than one row returned by a subquery used as an expression"};
 }
 
+inline Error asof_join() {
+  return {sqlstate::kUnsupported,
+          "ASOF JOIN is not supported; to join each row to the one that is in force at its time, create the "
+          "other table WITH (valid_from = ...) and write JOIN AS_OF(<that table>, <time>) ON <its key>"};
+}
+
 inline Error changed_result_type() {
   return {sqlstate::kUnsupported, "cached plan must not change result type"};
 }

@@ -119,8 +119,10 @@ const Texts kSources{"t",
                      "t JOIN sites USING (site)",
                      "t LEFT JOIN sites USING (site)",
                      "(SELECT *, id * 2 AS price FROM t WHERE site IN (SELECT site FROM sites)) t"};
-const Texts kJoins{"JOIN AS_OF(feeds, ts) USING (id) JOIN AS_OF(rates, ts) USING (feeder)",
-                   "LEFT JOIN AS_OF(feeds, ts) USING (id) LEFT JOIN AS_OF(rates, ts) USING (feeder)"};
+const Texts kJoins{
+    "JOIN AS_OF(feeds, ts, 'left') USING (id) JOIN AS_OF(rates, ts, 'left') USING (feeder)",
+    "JOIN AS_OF(feeds, ts, 'right') USING (id) JOIN AS_OF(rates, ts, 'right') USING (feeder)",
+    "LEFT JOIN AS_OF(feeds, ts, 'left') USING (id) LEFT JOIN AS_OF(rates, ts, 'right') USING (feeder)"};
 const Texts kJoinedAggregates{"sum(n * rate)", "count(rate)", "last(rate)", "min(rate)"};
 const Texts kZones{"UTC", "UTC", "Australia/Adelaide", "Australia/Lord_Howe", "Asia/Tokyo"};
 

@@ -74,9 +74,10 @@ Expr SummaryPlan::statistic(Statistic statistic, const Expr& column) {
 // The attribute gets a column of the summary rows, which joiner() fills.
 Expr SummaryPlan::joined(const Attribute& attribute) {
   const Expr start = statistic(Statistic::kCommon, time_);
-  const bool follows_records = is_time(attribute.join.time);
+  const bool follows_records = is_time(as_written(attribute.join.time));
   DimensionJoin join = attribute.join;
-  join.time = follows_records ? start : common(join.time);
+  join.time = follows_records ? expr::remap_columns(join.time, [&](uint32_t) { return start.index; })
+                              : common(join.time);
   std::set<uint32_t> used = expr::columns_used(join.time);
   for (Expr& key : join.keys) expr::add_columns_used(key = common(key), used);
   const std::optional<uint32_t> valid_from = dimensions_.valid_from_column(join.dimension);
@@ -108,8 +109,9 @@ std::function<Rows(Batch&)> SummaryPlan::joiner() const {
     for (const auto& [lookup, keys, time] : steps) {
       const Column starts = time.evaluate(rows);
       const auto at = starts.as<int64_t>();
-      const auto hour_end = [at](size_t row) {
-        return micros(floor_to(timestamp(at[row]), lsm::kSummaryPeriod) + lsm::kSummaryPeriod) - 1;
+      const auto hour_end = [at, lag = is_just_before(lookup.join.time) ? 1us : 0us](size_t row) {
+        return micros(floor_to(timestamp(at[row]) + lag, lsm::kSummaryPeriod) + lsm::kSummaryPeriod - lag) -
+               1;
       };
       const Column times =
           lookup.follows_records ? Column{starts.type, expr::generate<int64_t>(rows.rows, hour_end)} : starts;

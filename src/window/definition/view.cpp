@@ -111,6 +111,9 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
   encode(traits, is_coarse ? grain : std::gcd(grain, kLivePaneMax.count()));
   encode(traits, plan.window.size > 4 * kShortWindowMax);
   if (plan.window.is_closed_right) encode(traits, plan.window.lag());
+  // A leader that has heard of any one view of a set must trace the changes that matter to all of them.
+  for (size_t place = 0; const partition::JoinSides sides : view.def->join_sides)
+    encode(traits, std::pair(view.def->dimensions.at(place++), sides));
   // A record's error, or a long computation, must reach exactly the views that would meet it alone.
   std::set<expr::State> costly;
   for (const expr::State& state : plan.states) {

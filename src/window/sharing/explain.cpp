@@ -50,7 +50,8 @@ std::vector<std::string> explain_sharing(const SharedView& view, std::span<const
     const partition::TablePtr dimension = catalog::find(state.tables, join.dimension);
     // The session's transaction may have made it.
     if (!dimension || column >= dimension->schema.size()) return {};
-    names.push_back(dimension->name + "." + dimension->schema[column].name);
+    names.push_back(dimension->name + "." + dimension->schema[column].name +
+                    (is_just_before(join.time) ? " (closed on the right)" : ""));
     return expr::column(names.size() - 1, type);
   };
   def.for_each_input([&](expr::Expr& input) { input = expr::rewrite(input, as_column); });

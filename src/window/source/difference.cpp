@@ -26,7 +26,8 @@ bool compare(const partition::Dimension* earlier, const partition::Dimension* la
   const auto* old_rows = dynamic_cast<const SmallDimension*>(earlier);
   const auto* rows = dynamic_cast<const SmallDimension*>(later);
   if (old_rows == nullptr || rows == nullptr) return false;
-  for (const TimeRange some : rows->differences(*old_rows, 1)) times.add(some);
+  constexpr partition::JoinSides kEitherWay{.left = true, .right = true};
+  for (const TimeRange some : rows->differences(*old_rows, 1)) times.add(kEitherWay.times_joining(some));
   return true;
 }
 
