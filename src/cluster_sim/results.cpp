@@ -5,11 +5,16 @@ namespace {
 
 using Join = ViewSpec::Join;
 
+// One version of `districts`: whether it has each change that a sighting may or may not count. It leaves open
+// those that it does not list.
+using Version = std::map<const Timing*, bool>;
+
 // Works out what each record may have given to one sighting.
 class Reckoning {
  public:
-  Reckoning(const Model& model, const Sighting& sighting, const ViewSpec& view)
+  Reckoning(const Model& model, const Sighting& sighting, const ViewSpec& view, Version version = {})
       : model_(model),
+        version_(std::move(version)),
         sighting_(sighting),
         view_(view),
         rollup_(model.lowest_rollup(view)),
@@ -38,6 +43,19 @@ class Reckoning {
     return bounds;
   }
 
+  // The changes of `districts` that the window may or may not join, in the order in which they were sent.
+  std::vector<const Timing*> doubtful_changes() const {
+    std::vector<const Timing*> changes;
+    for (const auto& [key, history] : model_.districts.within({.end = sighting_.end})) {
+      for (const Ledger::Change& change : history) {
+        if (counts(change) == Counts::kPerhaps && model_.districts.may_have_happened(key, change))
+          changes.push_back(&change);
+      }
+    }
+    std::ranges::sort(changes, {}, &Timing::sent_at);
+    return changes;
+  }
+
  private:
   enum class Counts : uint8_t { kNo, kPerhaps, kYes };
 
@@ -50,6 +68,8 @@ class Reckoning {
 
   // An erasure or a dimension's change is taken even for times whose windows stay as they are.
   Counts counts_for_record(const Timing& change, Timestamp time) const {
+    if (const auto has = version_.find(&change); has != version_.end())
+      return has->second ? Counts::kYes : Counts::kNo;
     if (!model_.scenario().retention) return counts(change);
     if (time < model_.gone_before(change.sent_at)) return Counts::kNo;
     const bool is_on_rollup = rollup_ != nullptr && rollup_ != &view_;
@@ -108,7 +128,8 @@ class Reckoning {
   bool look_up(const Ledger& dimension, const Key& key, Choice& found) const {
     if (key.id == ViewSpec::kUnjoined) return false;
     const auto& rows = dimension.rows_of(key.id);
-    for (auto next = std::make_reverse_iterator(rows.upper_bound(key.time)); next != rows.rend(); ++next) {
+    const auto later = view_.joins_right ? rows.lower_bound(key.time) : rows.upper_bound(key.time);
+    for (auto next = std::make_reverse_iterator(later); next != rows.rend(); ++next) {
       const Choice row = values_of(dimension, {next->first, key.id}, *next->second,
                                    [&](const Timing& change) { return counts_for_record(change, key.time); });
       for (const int32_t value : row.values) found.add(value);
@@ -117,10 +138,22 @@ class Reckoning {
     return false;
   }
 
+  // An erasure restarts the meter's row at `before`, so a record of that very time has none just before it.
+  Counts loses_row_before(const Key& key) const {
+    Counts verdict = Counts::kNo;
+    for (const Erasure& erasure : model_.erasures()) {
+      if (view_.joins_right && erasure.meter == key.id && erasure.before == key.time)
+        verdict = std::max(verdict, counts_for_record(erasure, key.time));
+    }
+    return verdict;
+  }
+
   Choice joined(const Choice& ids, Timestamp time, const Ledger& dimension, Join join) const {
     Choice found{.may_lack = ids.may_lack};
     for (const int32_t id : ids.values) {
-      if (look_up(dimension, {time, id}, found)) continue;
+      const Counts is_erased = &dimension == &model_.wiring ? loses_row_before({time, id}) : Counts::kNo;
+      if (is_erased != Counts::kYes && look_up(dimension, {time, id}, found) && is_erased == Counts::kNo)
+        continue;
       found.may_lack |= join == Join::kInner;
       if (join == Join::kLeft) found.add(ViewSpec::kUnjoined);
     }
@@ -140,6 +173,7 @@ class Reckoning {
   }
 
   const Model& model_;
+  Version version_;
   const Sighting& sighting_;
   const ViewSpec& view_;
   const ViewSpec* rollup_;
@@ -152,8 +186,9 @@ std::string show(const WindowRows& rows) {
   return text.empty() ? " nothing" : text;
 }
 
-std::string fault_by_query(const Model& model, const Sighting& sighting, const ViewSpec& view) {
-  std::map<int32_t, Bounds> groups = Reckoning(model, sighting, view).bounds();
+std::string fault_by_query(const Model& model, const Sighting& sighting, const ViewSpec& view,
+                           Version version = {}) {
+  std::map<int32_t, Bounds> groups = Reckoning(model, sighting, view, std::move(version)).bounds();
   for (const int32_t group : std::views::keys(sighting.rows)) groups.try_emplace(group);
   for (const auto& [group, bounds] : groups) {
     const auto admits = [&](const Totals& row) {
@@ -171,6 +206,31 @@ std::string fault_by_query(const Model& model, const Sighting& sighting, const V
                        show(sighting.rows), group, bounds.show());
   }
   return "";
+}
+
+// Whether the window is right for one version of `districts`. Each version has all the changes that were
+// known when its last one was sent, none that were sent later, and any of those that were under way.
+bool joins_one_version(const Model& model, const Sighting& sighting, const ViewSpec& view) {
+  // A change whose outcome never came is under way for good. Further ones are left open.
+  constexpr size_t kUnderWayMax = 6;
+  const std::vector<const Timing*> changes = Reckoning(model, sighting, view).doubtful_changes();
+  for (size_t sent = changes.size() + 1; sent-- > 0;) {
+    Version version;
+    std::vector<const Timing*> under_way;
+    for (size_t i = 0; i < changes.size(); ++i) {
+      if (i + 1 >= sent || changes[i]->known_at < changes[sent - 1]->sent_at) {
+        version[changes[i]] = i < sent;
+      } else if (under_way.size() < kUnderWayMax) {
+        under_way.push_back(changes[i]);
+      }
+    }
+    if (!fault_by_query(model, sighting, view, version).empty()) continue;
+    for (size_t chosen = 0; chosen < size_t{1} << under_way.size(); ++chosen) {
+      for (size_t i = 0; i < under_way.size(); ++i) version[under_way[i]] = (chosen >> i & 1) != 0;
+      if (fault_by_query(model, sighting, view, version).empty()) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -209,6 +269,15 @@ void judge(const Model& model, const Sighting& sighting) {
   if (sighting.rows.empty() && !is_owed) return;
   const std::string fault = fault_of(model, sighting);
   require(fault.empty(), "{}", fault);
+  // A saved window stays as it is once retention has cut into it, whatever changes afterwards.
+  if (view.districts == Join::kNone || !sighting.is_whole || sighting.status == window::Status::kIncomplete ||
+      view.start_of(sighting.end) < model.kept_from(sighting.seen_at))
+    return;
+  require(joins_one_version(model, sighting, view) ||
+              (view.new_load_min && joins_one_version(model, sighting, view.replacement())),
+          "the {} window of {} ending at {}, {} at {} ms, has{}, which no one version of districts gives",
+          name_of(sighting.status), view.name, simulation::show(sighting.end),
+          sighting.is_read ? "read" : "held", sighting.seen_at.elapsed / 1ms, show(sighting.rows));
 }
 
 }  // namespace millrace::simulation

@@ -7,7 +7,6 @@ from contextlib import ExitStack
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.memory import LIMIT_MIB, within_memory
 from harness.meters import Meters, at
 from harness.postgres import ask
@@ -64,7 +63,6 @@ def test_a_small_request_that_corrects_large_records(small: Cluster) -> None:
     assert node.sql("SELECT DISTINCT v FROM t") == [(2,)]
 
 
-@known_issue("joins-5: a read of a large open window can fail amid changes of a dimension", repeats=False)
 @pytest.mark.slow
 def test_many_changes_of_a_dimension_under_a_large_view(small: Cluster) -> None:
     """Each moves a meter to another group, in all of the view's panes."""
@@ -91,6 +89,4 @@ def test_many_changes_of_a_dimension_under_a_large_view(small: Cluster) -> None:
         within_memory(small.nodes, load_and_move)
         moved = f"SELECT count(*) FROM v WHERE window_end = '{at(70)}' AND town = 1"
         assert eventually(lambda: ask(reader, moved).rows) == [("160",)]
-    assert errors <= {None, "53200", "57P03"}
-    with where_it_shows():
-        assert errors == {None}
+    assert errors == {None}

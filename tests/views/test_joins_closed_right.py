@@ -139,7 +139,8 @@ def test_a_join_by_another_time_need_not(shared_cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize("join", ["a ASOF JOIN b", "a asof LEFT JOIN b", "a x ASOF JOIN b",
-                                  "a LEFT ASOF JOIN b", "(SELECT 1) ASOF JOIN b", "c CROSS JOIN a ASOF JOIN b"])
+                                  "a LEFT ASOF JOIN b", "(SELECT 1) ASOF JOIN b",
+                                  "c CROSS JOIN a ASOF JOIN b"])
 def test_asof_join_shows_what_to_write(shared_cluster: Cluster, join: str) -> None:
     with pytest.raises(psycopg.errors.FeatureNotSupported, match=r"JOIN AS_OF\("):
         shared_cluster[0].sql(f"SELECT * FROM {join} ON true")

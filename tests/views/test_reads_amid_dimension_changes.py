@@ -6,7 +6,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import Cluster
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, reading, subscribe
 
 
@@ -45,14 +44,12 @@ def test_a_meter_is_in_one_group_of_each_window(make_cluster: Callable[..., Clus
     assert not halved
 
 
-@known_issue("joins-4: a revision can have a dimension's change in part of its window", repeats=False)
 def test_a_meter_is_in_one_group_of_each_revision(cluster: Cluster) -> None:
     meters = join_homes_and_towns(cluster)
     with subscribe(meters.node, view="v", since=at(0)) as messages:
         change(meters)
         for message in messages:
             if message.get("status") == "provisional":
-                with where_it_shows():
-                    assert len(message["rows"]) <= 6
+                assert len(message["rows"]) <= 6
             elif message.get("window_end") == at(110):
                 break

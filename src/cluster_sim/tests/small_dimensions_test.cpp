@@ -116,5 +116,109 @@ TEST_F(ChangingPrices, SoDoesAFirstFinal) {
   }
 }
 
+// Every meter has the same price, in a small dimension or a colocated one, and it changes all the time. So a
+// window that joins one state has equal lowest and highest prices. `lo` and `hi` are its first columns.
+class OnePrice : public Script {
+ protected:
+  static constexpr int kMeters = 24;
+
+  void start(bool is_colocated) {
+    // A statement changes a colocated dimension at once only within a partition.
+    sql("CREATE TABLE r (meter int, ts timestamptz, PRIMARY KEY (meter, ts)) "
+        "WITH (event_time = 'ts', partitions = {})",
+        is_colocated ? 1 : 6);
+    sql("CREATE TABLE price (meter int, since timestamptz, p bigint, PRIMARY KEY (meter, since)) "
+        "WITH (valid_from = 'since'{})",
+        is_colocated ? ", colocate_with = 'r'" : "");
+    sql("INSERT INTO price SELECT g, '2000-01-01Z', 1 FROM generate_series(1, {}) g", kMeters);
+  }
+
+  void create_view(std::string_view options, std::string_view windows, std::string_view more_keys = "") {
+    sql("CREATE MATERIALIZED VIEW v WITH ({}) AS SELECT min(p) AS lo, max(p) AS hi, window_start "
+        "FROM {} JOIN AS_OF(price, ts) USING (meter) GROUP BY window_start{}",
+        options, windows, more_keys);
+  }
+
+  void keep_changing() {
+    world.conditions = {.latency_max = 20ms, .job_delay_max = 20ms};
+    keep_running([] { return "UPDATE price SET p = p + 1"; });
+  }
+
+  void add_records(int second) {
+    sql("INSERT INTO r SELECT g, {} FROM generate_series(1, {}) g", at(second), kMeters);
+  }
+
+  // Returns how many events of such a status had rows.
+  int expect_one_price_in_events(bool closed) {
+    int count = 0;
+    for (const window::EventPtr& event : events) {
+      if (event->rows.rows == 0) continue;
+      std::set<int64_t> prices;
+      for (const size_t column : {0, 1})
+        std::ranges::copy(event->rows.columns[column].as<int64_t>(), std::inserter(prices, prices.end()));
+      EXPECT_EQ(prices.size(), 1) << name_of(event->status);
+      count += is_closed(event->status) == closed ? 1 : 0;
+    }
+    return count;
+  }
+
+  void expect_revisions(std::string_view more_keys) {
+    create_view("revise_every = '1 second'", "HOP(r, ts, '10 seconds', '20 seconds')", more_keys);
+    add_records(5);
+    add_records(15);
+    sql("CALL seal('r', {})", at(10));
+    subscribe("v", window::Emit::kAll);
+    keep_changing();
+    world.run_for(60s);
+    // Only the window from 0 to 20 has both sealed and open panes.
+    std::erase_if(events, [](const window::EventPtr& event) {
+      return event->window.begin != Scenario::kFirstEventTime;
+    });
+    EXPECT_GE(expect_one_price_in_events(false), 10);
+  }
+
+  void expect_finals_and_reads(const std::string& view) {
+    constexpr int kWindows = 12;
+    subscribe(view, window::Emit::kFinal);
+    keep_changing();
+    for (int end = 20; end <= 20 * kWindows; end += 20) {
+      for (int second = end - 20; second < end; second += 5) add_records(second);
+      sql("CALL seal('r', {})", at(end));
+      const auto is_its_final = [&](const window::EventPtr& event) {
+        return event->rows.rows > 0 && event->window.end == Scenario::kFirstEventTime + 1s * end;
+      };
+      ASSERT_TRUE(world.run_until([&] { return std::ranges::any_of(events, is_its_final); }, 5s));
+      EXPECT_THAT(sql("SELECT hi - lo FROM {}", view), testing::Each(0));
+    }
+    EXPECT_GE(expect_one_price_in_events(true), kWindows);
+  }
+
+  void expect_one_price_in_a_stack(std::string_view options) {
+    create_view(options, "TUMBLE(r, ts, '5 seconds')");
+    sql("CREATE MATERIALIZED VIEW above AS SELECT min(lo) AS lo, max(hi) AS hi, window_start "
+        "FROM TUMBLE(v, window_start, '20 seconds') GROUP BY window_start");
+    expect_finals_and_reads("above");
+    EXPECT_GT(nodes.counters()["window_pinned_sources_total"], 0);
+  }
+};
+
+TEST_F(OnePrice, AllPartitionsJoinOneVersionInFinalsAndReads) {
+  start(false);
+  create_view("revise_every = '1 second'", "TUMBLE(r, ts, '20 seconds')");
+  expect_finals_and_reads("v");
+}
+
+class OnePriceInEitherKind : public OnePrice, public testing::WithParamInterface<bool> {
+ protected:
+  OnePriceInEitherKind() { start(GetParam()); }
+};
+
+TEST_P(OnePriceInEitherKind, RevisionsKeepComing) { expect_revisions(""); }
+TEST_P(OnePriceInEitherKind, TheShardsOfARevisionAgree) { expect_revisions(", meter"); }
+TEST_P(OnePriceInEitherKind, AViewOnAView) { expect_one_price_in_a_stack("revise_every = '1 second'"); }
+TEST_P(OnePriceInEitherKind, AViewOnARollup) { expect_one_price_in_a_stack("retention = '10 years'"); }
+
+INSTANTIATE_TEST_SUITE_P(Colocated, OnePriceInEitherKind, testing::Bool());
+
 }  // namespace
 }  // namespace millrace::simulation

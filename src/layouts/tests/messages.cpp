@@ -74,11 +74,12 @@ void add_messages(Description& description) {
                            query::FragmentStarted, query::DeliverPage, query::HoldShards, query::FetchShard,
                            query::RunShard, query::ListReplicas>();
   description.add_messages<server::WatchRequest, server::VerifyRequest>();
-  description.add_messages<
-      window::RewriteWindows, window::ListNeededRows, window::DropOtherRows, window::Follow, window::Nudge,
-      window::ReadWindows, window::ReadPage, window::GetLayout, window::CopyPanes, window::ShedLoad,
-      window::DescribeShard, window::PurgePanes, window::ReadHeads, window::ReadSavedRows, window::PullPanes,
-      window::GatherPanes, window::SurveyRecords, window::GatherSurveys, window::WarnOfFrozenWindows>();
+  description.add_messages<window::RewriteWindows, window::ListNeededRows, window::DropOtherRows,
+                           window::Follow, window::Nudge, window::ReadWindows, window::ReadPage,
+                           window::GetLayout, window::CopyPanes, window::ShedLoad, window::DescribeShard,
+                           window::PurgePanes, window::ReadHeads, window::ReadSavedRows, window::PullPanes,
+                           window::GatherPanes, window::SurveyRecords, window::GatherSurveys,
+                           window::FetchPinnedVersion, window::WarnOfFrozenWindows>();
 }
 
 }  // namespace millrace::layouts

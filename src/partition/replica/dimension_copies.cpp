@@ -13,12 +13,6 @@ constexpr Duration kTransferTimeMax = 5min;
 constexpr size_t kStepsKept = 16;
 constexpr size_t kDifferencesMax = PartitionState::kChangeLimits.changes_per_entry;
 
-std::shared_ptr<const SmallDimension> charged(MemoryBudget& memory, SmallDimension dimension) {
-  const auto held = std::make_shared<std::pair<SmallDimension, MemoryCharge>>(std::move(dimension), memory);
-  held->second.set(held->first.memory_bytes());
-  return {held, &held->first};
-}
-
 DimensionCopies::Copy with_rows(DimensionCopies::Copy copy, std::shared_ptr<const SmallDimension> rows) {
   if (copy.rows) copy.steps.push_back({copy.version, rows->differences(*copy.rows, kDifferencesMax)});
   if (copy.steps.size() > kStepsKept) copy.steps.pop_front();
@@ -81,7 +75,8 @@ Task<bool> DimensionCopies::fetch(TableId dimension) {
     if (!answer.rows.empty()) {
       copy = co_await offload(
           runtime, Priority::kPane, [copy, table, rows = answer.rows, &memory = runtime.memory()] {
-            return with_rows(copy, charged(memory, SmallDimension(*table, from_bytes<Batch>(rows))));
+            return with_rows(copy,
+                             std::make_shared<SmallDimensionCopy>(*table, from_bytes<Batch>(rows), memory));
           });
     }
   } catch (const Error& error) {

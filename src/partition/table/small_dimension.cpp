@@ -164,4 +164,22 @@ size_t SmallDimension::memory_bytes() const {
   return rows_.memory_bytes() + series_.memory_bytes() + starts_.size() * sizeof(uint32_t);
 }
 
+SmallDimensionCopy::SmallDimensionCopy(const TableDef& table, const Batch& rows, MemoryBudget& memory)
+    : SmallDimension(table, rows), digests_(rows.rows), charge_(memory) {
+  sum_over_values(rows, [this](std::string_view value, uint64_t column, uint64_t row) {
+    uint64_t& digest = digests_[row].second;
+    return digest = XXH3_64bits_withSeed(value.data(), value.size(), digest + column);
+  });
+  for (size_t row = 0; row < rows.rows; ++row)
+    digests_[row].first = rows.columns[table.key.back()].as<int64_t>()[row];
+  std::ranges::sort(digests_);
+  for (size_t row = 1; row < rows.rows; ++row) digests_[row].second += digests_[row - 1].second;
+  charge_.set(memory_bytes() + digests_.size() * sizeof(digests_.front()));
+}
+
+uint64_t SmallDimensionCopy::digest_before(Timestamp time) const {
+  const auto later = std::ranges::lower_bound(digests_, std::pair(micros(time), uint64_t{0}));
+  return later == digests_.begin() ? 0 : std::prev(later)->second;
+}
+
 }  // namespace millrace::partition

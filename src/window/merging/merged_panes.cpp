@@ -24,10 +24,20 @@ Basis PaneSnapshot::basis_of(TimeRange window) const {
 
 AsOf PaneSnapshot::as_of(TimeRange window, const partition::ClockState& marks) const {
   const bool is_stale = changes.stale.overlaps(window);
-  if (!can_change_shard) return {.is_torn = is_stale && lacks_rejoin};
-  AsOf as_of{.restated = changes.restated, .open_series = window.end > sealed.end ? open_series : 0};
-  for (const auto& [partition, position] : changes.positions)
-    as_of.counts += XXH3_64bits_withSeed(&position.count, sizeof position.count, partition);
+  const bool is_torn = (is_stale && lacks_rejoin) || mixes_dimensions(window);
+  if (!can_change_shard && !joins_in_shards) return {.is_torn = is_torn};
+  const bool is_open = window.end > sealed.end;
+  AsOf as_of{.restated = changes.restated};
+  if (can_change_shard) {
+    as_of.open_series = is_open ? open_series : 0;
+    for (const auto& [partition, position] : changes.positions)
+      as_of.counts += XXH3_64bits_withSeed(&position.count, sizeof position.count, partition);
+  } else if (is_open) {
+    // Unless it is torn, all its panes join what the open ones do.
+    return {.open_series = freshness ? freshness->stamp.any_time : 0, .is_torn = is_torn};
+  } else {
+    as_of.counts = stamp.before_end;
+  }
   const auto is_move = [&](const partition::Change& change) {
     return change.removes && change.times.overlaps(window);
   };
@@ -36,13 +46,24 @@ AsOf PaneSnapshot::as_of(TimeRange window, const partition::ClockState& marks) c
       as_of.last_move = std::min(entry.last, changes.last);
   }
   if (moved.overlaps(window)) as_of.last_move = changes.last;
-  as_of.is_torn = is_stale && (lacks_rejoin || as_of.last_move > changes.restated);
+  as_of.is_torn = is_torn || (can_change_shard && is_stale && as_of.last_move > changes.restated);
   return as_of;
 }
 
 bool PaneSnapshot::mixes_dimensions(TimeRange window) const {
-  if (!freshness || window.end <= sealed.end) return false;
-  return freshness->stamp.is_mixed || (window.begin < sealed.end && !freshness->stamp.continues(stamp));
+  if (!freshness || window.end <= sealed.end)
+    return window.begin < sealed.end && stamp.has_several_versions();
+  const DimensionStamp& open = freshness->stamp;
+  if (open.is_mixed || open.has_several_versions()) return true;
+  // A refresh leaves out the time of a seal that is under way, so the panes there are of an earlier one.
+  if (freshness->from > sealed.end && window.begin < freshness->from && open.before_begin != 0) return true;
+  return window.begin < sealed.end && !open.continues(stamp);
+}
+
+bool PaneSnapshot::needs_aligning(TimeRange window) const {
+  if (!freshness || window.end <= sealed.end || freshness->stamp.any_time == 0) return false;
+  return !freshness->stamp.is_mixed && !freshness->stamp.has_several_versions() &&
+         (mixes_dimensions(window) || changes.stale.overlaps(window));
 }
 
 PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had) const {

@@ -13,8 +13,10 @@ struct PaneSnapshot : SealedStatus {
   Basis basis_of(TimeRange window) const;
   // `marks` are no older than the panes.
   AsOf as_of(TimeRange window, const partition::ClockState& marks) const;
-  // Whether a window's open panes may differ in a dimension's change from its other panes.
+  // Whether a window's panes may join several states of a dimension.
   bool mixes_dimensions(TimeRange window) const;
+  // Whether its open panes are of one state, but the earlier ones are of another or are stale.
+  bool needs_aligning(TimeRange window) const;
   // For a replica that has the panes with those ids. Not for the event loop.
   PaneCopy copy_without(std::span<const PaneId> had) const;
   // A job on millions of groups takes so long that it must leave the urgent workers to other sets.
@@ -29,6 +31,7 @@ struct PaneSnapshot : SealedStatus {
   Timestamp thinned_before = kBeginningOfTime;  // As in SealedState.
   bool is_newly_thinned = false;
   bool can_change_shard = false;  // Whether a record can.
+  bool joins_in_shards = false;   // Whether the set joins a dimension, and has other shards.
   uint64_t open_series = 0;       // As in AsOf.
   uint32_t last_erasure = 0;      // Only for revisions. As in PullPlanner::Round.
 };
@@ -44,10 +47,11 @@ class MergedPanes {
   };
 
   // No other merger may give panes the ids from `first_id` on.
-  MergedPanes(SharedPaneSet set, PaneId first_id, bool can_change_shard = false)
+  MergedPanes(SharedPaneSet set, PaneId first_id, bool can_change_shard = false, bool joins_in_shards = false)
       : set_(set), store_(std::move(set), first_id) {
     holding_.panes = store_.snapshot();
     holding_.can_change_shard = can_change_shard;
+    holding_.joins_in_shards = joins_in_shards;
   }
 
   const PaneSnapshot& holding() const { return holding_; }

@@ -297,7 +297,7 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
   for (const Timestamp end : choose_revised(*holding.panes, ends, revision.views)) {
     const TimeRange window = windows.last_ending_by(end);
     // A stale pane may have a changed record's new values beside its old ones.
-    if (holding.changes.stale.overlaps(window)) continue;
+    if (holding.changes.stale.overlaps(window) || holding.mixes_dimensions(window)) continue;
     Basis basis = holding.basis_of(window);
     // Or each restatement would have every open window revised.
     basis.restated = std::max(holding.changes.last_loss, holding.last_erasure);

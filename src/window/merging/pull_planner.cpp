@@ -117,6 +117,15 @@ Timestamp PullPlanner::Progress::sealable_under(Timestamp watermark) const {
   return around_watermark.begin;
 }
 
+bool PullPlanner::Progress::can_align() const {
+  const auto is_ahead = [this](const auto& held) {
+    const auto wanted = refreshed_at.find(held.first);
+    return wanted == refreshed_at.end() || wanted->second.count < held.second.count;
+  };
+  return phase == Phase::kLive && open == Open::kWhole && std::ranges::none_of(changes.positions, is_ahead) &&
+         lacks_any(changes, refreshed_at);
+}
+
 void PullPlanner::add(SharedPaneSet set) {
   const PaneSetId id = set->id;
   sets_.emplace(id, Progress{.set = std::move(set)});
@@ -161,6 +170,9 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
   progress.sealable.reset();
   progress.moved = {};
   progress.stamp = {};
+  // A copy does not say which versions its panes join, so only the next round can vouch for them.
+  if (!progress.set->dimensions.empty() && !sealed.panes.empty())
+    progress.stamp.versions = DimensionStamp::kSeveralVersions;
   if (progress.changes.last > progress.changes.restated) progress.moved.add(range);
   progress.stretches = Stretches(*progress.set);
   progress.sealing_by.reset();
@@ -327,17 +339,67 @@ void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const M
              {.restated = marks.restatements_done()},
              lane == Lane::kBacklog ? Priority::kScan : Priority::kPane}};
   pull.terms.last_loss = last_loss(marks.restatements_done(), marks);
+  std::vector<Progress*> aligning;
+  std::vector<Progress*> others;
   for (Progress* const one : sets) {
-    Progress& progress = *one;
+    const Progress& progress = *one;
     const Lane own = progress.phase != Phase::kLive || !progress.owed.empty() ? Lane::kBacklog
                      : progress.is_large                                      ? Lane::kLargeFinals
                                                                               : Lane::kFinals;
     const bool is_at_work =
         progress.phase != Phase::kRestoring && progress.sealed_through != kBeginningOfTime;
     if (own == lane && is_at_work && !progress.sealing_by && is_in_step(progress.changes, marks))
-      add_to_seal(progress, moment, pull, effects);
+      (aligns_next(progress, moment) ? aligning : others).push_back(one);
+  }
+  // A round has one snapshot of each partition, so it either aligns or goes on. Finals come first.
+  const auto seals_more = [&](const Progress* progress) {
+    return progress->sealable_under(marks.seal()) > progress->sealed_through;
+  };
+  if (aligning.empty() || std::ranges::any_of(others, seals_more)) {
+    std::ranges::copy_if(aligning, std::back_inserter(others),
+                         [](const Progress* one) { return !one->owed.empty(); });
+    for (Progress* const progress : others) add_to_seal(*progress, moment, pull, effects);
+  } else {
+    pull.terms.refreshed_at = aligning.front()->refreshed_at;
+    for (Progress* const progress : aligning) {
+      if (progress->refreshed_at == pull.terms.refreshed_at) add_to_alignment(*progress, pull);
+    }
   }
   start_round(lane, std::move(pull), moment, effects);
+}
+
+// Whether a final, a reader, a restatement or a purge waits for a round.
+bool PullPlanner::has_ordinary_seal(const Progress& progress, const Moment& moment) const {
+  const partition::ClockState& marks = moment.clock.marks;
+  const ChangesHeld& changes = progress.changes;
+  return progress.sealable_under(marks.seal()) > progress.sealed_through ||
+         progress.confirmations.is_wanted || (changes.purged < to_purge_ && changes.restated >= to_purge_) ||
+         (changes.restated != marks.restatements_done() && moment.now >= progress.restates_from);
+}
+
+// Revisions take turns with readers and restatements, so that none of them starves.
+bool PullPlanner::aligns_next(const Progress& progress, const Moment& moment) const {
+  if (!progress.is_aligning || !progress.can_align()) return false;
+  if (!progress.owed.empty()) return true;
+  return progress.sealable_under(moment.clock.marks.seal()) <= progress.sealed_through &&
+         !(progress.was_aligned_last && has_ordinary_seal(progress, moment));
+}
+
+// The refresh did not wait for any restatement, so the round claims none that the set lacks.
+void PullPlanner::add_to_alignment(Progress& progress, Pull& pull) const {
+  const Timestamp from = progress.sealed_through;
+  progress.sealing_by = next_round();
+  progress.seal_target = progress.sealing_through = from;
+  pull.sets.push_back({progress.set,
+                       {from, from},
+                       {},
+                       progress.is_unprivileged,
+                       {{progress.held_from, from},
+                        progress.changes.positions,
+                        first_of(*progress.set, progress.owed, progress.stretches)}});
+  partition::ReadLevel& level = pull.terms.level;
+  level.sealed_through = std::max(level.sealed_through, from);
+  level.restated = std::min(level.restated, progress.changes.restated);
 }
 
 // Unless it has nothing to ask for.
@@ -348,13 +410,9 @@ void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pu
   const Timestamp target = std::max(from, progress.sealable_under(marks.seal()));
   const ChangesHeld& changes = progress.changes;
   const bool restates = changes.restated != marks.restatements_done();
-  if (target == from && changes.stale.empty() && !progress.confirmations.is_wanted &&
-      (changes.purged >= to_purge_ || changes.restated < to_purge_)) {
-    if (!restates) return;
-    if (moment.now < progress.restates_from) {
-      effects.wake_at = std::min(effects.wake_at, progress.restates_from);
-      return;
-    }
+  if (changes.stale.empty() && !has_ordinary_seal(progress, moment)) {
+    if (restates) effects.wake_at = std::min(effects.wake_at, progress.restates_from);
+    return;
   }
   if (restates)
     progress.restates_from =
@@ -519,7 +577,8 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
     // What was stale after the last such round has been read again.
     edit.purges = changes.purged < to_purge_ && changes.restated >= to_purge_;
     if (edit.purges) changes.purged = changes.restated;
-    changes.restated = round.pull.terms.level.restated;
+    progress.was_aligned_last = round.pull.terms.refreshed_at.has_value();
+    if (!progress.was_aligned_last) changes.restated = round.pull.terms.level.restated;
     progress.confirmations.absorb(round.id);
     progress.needed_from = std::max(progress.needed_from, progress.set->needed_from(asked.range.begin));
   }
@@ -581,6 +640,7 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
       progress.open != Open::kNone && found.receipts_honoured > 0 && cells_in(found) > kLargeCells;
   progress.open = missing_.empty() ? Open::kWhole : Open::kPartial;
   progress.receipts = std::move(found.receipts);
+  if (!progress.set->dimensions.empty()) progress.refreshed_at = std::move(found.changes.positions);
   progress.receipts_since = last_round_;
   const bool adds = found.receipts_honoured == asked.receipts.size();
   Edit edit{progress.set->id,
@@ -593,7 +653,7 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
                              : std::nullopt};
   edit.last_erasure = progress.last_erasure;
   for (const Receipt& receipt : progress.receipts)
-    edit.open_series += XXH3_64bits(&receipt.series, sizeof receipt.series);
+    edit.open_series += receipt.corrections.value_or(XXH3_64bits(&receipt.series, sizeof receipt.series));
   return edit;
 }
 

@@ -20,6 +20,9 @@
 // every partition's log, so a change counts once. A restatement or a reader may ask for such a round that
 // seals nothing new. Stretches that no delta can bring there are *stale*. A set reads them again before it
 // goes on.
+//
+// A revision joins sealed panes with open ones, so both must join the same rows. If a dimension's change lies
+// between them, the set *aligns*: its seal rounds name the snapshots of the refresh, until it is there.
 #pragma once
 
 #include "partition/clock/reading.h"
@@ -163,6 +166,12 @@ class PullPlanner {
   void ask_for_changes(PaneSetId id, RoundId round) { ask(sets_.at(id).confirmations, round); }
   // And one that must count a restatement does not wait until the set's rest is over.
   void ask_for_restatement(PaneSetId id);
+  // A revision needs its sealed panes at the snapshots of the last refresh. False if it has said so already.
+  bool start_aligning(PaneSetId id) { return !std::exchange(sets_.at(id).is_aligning, true); }
+  void stop_aligning(PaneSetId id) { sets_.at(id).is_aligning = false; }
+  // Whether further rounds may bring them there. They never go back.
+  bool can_align(PaneSetId id) const { return sets_.at(id).can_align(); }
+  bool is_sealing(PaneSetId id) const { return sets_.at(id).sealing_by.has_value(); }
   // Whether those have given step() something new to do.
   bool is_asked() const { return is_asked_; }
   bool was_refreshed_after(PaneSetId id, RoundId round) const {
@@ -212,6 +221,7 @@ class PullPlanner {
     bool has_sealed_erasure() const {
       return wholly_restated >= open_erasure && sealed_through >= erased_from;
     }
+    bool can_align() const;
 
     SharedPaneSet set;
     mutable TimeRange around_watermark{kEndOfTime, kEndOfTime};  // For which that is its beginning.
@@ -248,8 +258,11 @@ class PullPlanner {
     std::vector<Receipt> receipts;  // For the open panes.
     RoundId receipts_since{};       // A refresh that is not later than this was based on others.
     ReaderRounds refreshes;
-    bool lacked_changes = false;  // At the last of those.
-    Instant refresh_at;           // Even if nobody wants revisions.
+    bool lacked_changes = false;   // At the last of those.
+    ChangePositions refreshed_at;  // Of the last refresh, if the set joins.
+    bool is_aligning = false;
+    bool was_aligned_last = false;  // By its last round that was not for stale stretches.
+    Instant refresh_at;             // Even if nobody wants revisions.
     Instant refresh_from;
     // That of the last refresh, which has reached the panes from `erased_from` on.
     uint32_t open_erasure = 0;
@@ -266,6 +279,9 @@ class PullPlanner {
   void start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   void start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   void add_to_seal(Progress& progress, const Moment& moment, Pull& pull, Effects& effects) const;
+  bool has_ordinary_seal(const Progress& progress, const Moment& moment) const;
+  bool aligns_next(const Progress& progress, const Moment& moment) const;
+  void add_to_alignment(Progress& progress, Pull& pull) const;
   void start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   Instant refresh_due(const Progress& progress, Lane lane, const Moment& moment) const;
   void start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects);

@@ -3,6 +3,8 @@
 #include "base/exertion.h"
 #include "base/unexpected.h"
 #include "window/definition/allowance.h"
+#include "window/definition/marks.h"
+
 namespace millrace::window {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr Duration kLostAfter = kWaitMax + 4s;
 constexpr Duration kTick = 1s;
 // Subscribers tend to come many at a time.
 constexpr Duration kDemandPause = 5ms;
+// An erasure makes a revision due at once, so one that has not come by then is held up.
+constexpr Duration kWithdrawAfter = 10s;
 constexpr size_t kUnjoinedBytesMax = size_t{64} << 20;
 
 // Each would be recomputed from the table, just when a merger is behind. So a few are not worth dropping.
@@ -84,6 +88,7 @@ Task<> ShardCombiner::run() {
     is_woken_ = false;
     try {
       choose_sources();
+      withdraw_behind_erasure();
     } catch (const Error& error) {
       note_if_unexpected(context_.runtime.metrics(), error, {sqlstate::kUndefinedTable});
       tick_at =
@@ -206,6 +211,26 @@ void ShardCombiner::label(Outlet& outlet) const {
     outlet.result_log.revise(std::make_shared<WindowVersion>(std::move(labelled)));
   }
   outlet.changed.notify();
+}
+
+// A window that cannot be revised, as when its shards disagree or its view is suspended, must not go on
+// showing an erased key. It is given out without rows, as incomplete, until its next revision.
+void ShardCombiner::withdraw_behind_erasure() {
+  const Instant now = context_.runtime.now();
+  if (audience_ == For::kBranch || parts_.empty() || now < erasure_noted_at_ + kWithdrawAfter) return;
+  const uint32_t latest = last_erasure(context_.partitions.clock(table_)->reading().marks);
+  const uint32_t erasure = std::exchange(erasure_, latest);
+  erasure_noted_at_ = now;
+  for (const auto& [id, outlet] : log_set_.outlets()) {
+    for (const auto& [end, window_version] : outlet->result_log.provisional()) {
+      const WindowResult& result = window_version->result;
+      if (window_version->basis.restated >= erasure || (result.rows.rows == 0 && !result.error)) continue;
+      outlet->result_log.revise(std::make_shared<WindowVersion>(
+          WindowResult{result.window, Status::kIncomplete}, Basis{.restated = erasure, .is_whole = false}));
+      outlet->changed.notify();
+      ++context_.runtime.metrics()["window_revisions_withdrawn_total"];
+    }
+  }
 }
 
 Task<> ShardCombiner::join_changed() {

@@ -51,6 +51,7 @@ class ShardCombiner {
   static ResultDelta join(ViewId view, Parts& parts, const ResultLog& whole);
   static void join_revisions(Parts& parts, ResultDelta& news);
   void label(Outlet& outlet) const;
+  void withdraw_behind_erasure();
 
   const Context& context_;
   partition::TableId table_;
@@ -59,6 +60,8 @@ class ShardCombiner {
   std::vector<Source> sources_;
   std::map<ViewId, Parts> parts_;
   std::set<ViewId> changed_;
+  uint32_t erasure_ = 0;  // The last that it knew of at `erasure_noted_at_`.
+  Instant erasure_noted_at_;
   bool has_new_demand_ = false;
   bool is_woken_ = false;
   Signal woken_;

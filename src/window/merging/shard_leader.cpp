@@ -27,6 +27,8 @@ constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kConfirmationPause = 500ms;
 // Or the rounds of other readers would take the shards apart again.
 constexpr Duration kTogetherFor = 2s;
+// Leaders keep the snapshots of a refresh about this long, and other sets' revisions wait meanwhile.
+constexpr Duration kAlignmentTimeMax = 3s;
 
 // About what it takes to assemble a window of these views.
 size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
@@ -49,11 +51,13 @@ std::set<uint32_t> views_of_readers(const catalog::State& state, partition::Tabl
 
 }  // namespace
 
-ShardLeader::Set::Set(SharedPaneSet set_in, Restater::Shared& shared, size_t piece_bytes_max,
-                      bool can_change_shard)
+ShardLeader::Set::Set(SharedPaneSet set_in, Restater::Shared& shared, size_t piece_bytes_max, Shard shard,
+                      bool can_regroup)
     : set(std::move(set_in)),
       cost(shared.context.costs->of(set->def.table, set->id)),
-      panes(std::make_shared<MergedPanes>(set, shared.context.runtime.random() / 2 + 1, can_change_shard)),
+      panes(std::make_shared<MergedPanes>(set, shared.context.runtime.random() / 2 + 1,
+                                          shard.count > 1 && can_regroup,
+                                          shard.count > 1 && !set->dimensions.empty())),
       holding(panes->holding()),
       publisher(shared.context, shared.log_set, piece_bytes_max, cost),
       restater(shared),
@@ -113,8 +117,8 @@ void ShardLeader::wake() {
 
 void ShardLeader::add(const SharedPaneSet& set) {
   const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, table_);
-  sets_[set->id] = std::make_shared<Set>(set, restating_, piece_bytes_max_,
-                                         shard_.count > 1 && (!table || set->can_regroup(*table)));
+  sets_[set->id] =
+      std::make_shared<Set>(set, restating_, piece_bytes_max_, shard_, !table || set->can_regroup(*table));
   merger_.add(set);
 }
 
@@ -554,12 +558,22 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
             std::ranges::any_of(view.outlet->result_log.provisional(), is_outdated));
   };
   Turns::Turn edit_turn = co_await set->edits.take();
-  const bool has_moves = set->holding.can_change_shard && set->holding.open_series != 0 &&
-                         set->holding.open_series != edit.open_series;
+  const PaneSnapshot& before = set->holding;
+  const bool has_moves =
+      before.freshness && edit.freshness &&
+      (before.can_change_shard
+           ? before.open_series != edit.open_series
+           : before.joins_in_shards && before.freshness->stamp.any_time != edit.freshness->stamp.any_time);
   co_await apply_in_turn(*set, std::move(edit));
   std::vector<Served> due = followed(*set);
   std::erase_if(due, std::not_fn(is_due));
-  if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now())) co_return;
+  const bool was_fresh = set->holding.freshness.has_value();
+  // A set's first refresh holds the lane in which stale stretches are read again.
+  if (round.lane != PullPlanner::Lane::kBacklog) co_await align(*set, due, edit_turn);
+  // A seal may have dropped the open panes meanwhile. The views then stay due.
+  if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now()) ||
+      (was_fresh && !set->holding.freshness))
+    co_return;
 
   PaneSnapshot holding = set->holding;
   holding.last_erasure = erasure;
@@ -595,6 +609,29 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
       outlet->revise_at = cadence.after(round.started, step, period);
   }
   note_demand(*set);
+}
+
+// Waits until the sealed panes of the views' open windows join the same rows as the open panes, or no longer
+// can. It gives up the turn for edits meanwhile. No refresh comes between, since their lane is still busy.
+Task<> ShardLeader::align(Set& set, std::span<const Served> views, Turns::Turn& edit_turn) {
+  const PaneSetId id = set.set->id;
+  if (set.holding.sealed.end == kBeginningOfTime) co_return;
+  const auto needs_aligning = [&](const Served& view) {
+    return set.holding.needs_aligning(view.binding->view->windows.first_ending_after(set.holding.sealed.end));
+  };
+  const Instant deadline = context_.runtime.now() + kAlignmentTimeMax;
+  while (is_current(set) && set.holding.freshness && std::ranges::any_of(views, needs_aligning) &&
+         context_.runtime.now() < deadline) {
+    // The planner is ahead of the panes while an edit waits for its turn.
+    const bool is_under_way = merger_.can_align(id) || (merger_.is_sealing(id) &&
+                                                        set.holding.freshness->from > set.holding.sealed.end);
+    if (!is_under_way && set.edits.waiting() == 0) break;
+    if (merger_.start_aligning(id)) wake();
+    edit_turn = nullptr;
+    if (is_under_way) co_await stepped_.wait_until(deadline);
+    edit_turn = co_await set.edits.take();
+  }
+  if (is_current(set)) merger_.stop_aligning(id);
 }
 
 // A merger that has been deposed may have gone on for a while, so this can come at any time.

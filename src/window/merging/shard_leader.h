@@ -70,7 +70,7 @@ class ShardLeader {
   static constexpr Duration kRestPerLook = 40us;
 
   struct Set {
-    Set(SharedPaneSet set, Restater::Shared& shared, size_t piece_bytes_max, bool can_change_shard);
+    Set(SharedPaneSet set, Restater::Shared& shared, size_t piece_bytes_max, Shard shard, bool can_regroup);
 
     SharedPaneSet set;
     SharedSetCost cost;
@@ -111,6 +111,7 @@ class ShardLeader {
   Task<> publish_finals(Set& set);
   Task<> publish_soon(SharedSet set);
   Task<> refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle);
+  Task<> align(Set& set, std::span<const Served> views, Turns::Turn& edit_turn);
   Task<> apply_in_turn(Set& set, Edit edit);
   Task<> copy_to_replica(Set& set);
   void note_start(Set& set);

@@ -90,8 +90,7 @@ ReadWindows::Answer ShardRead::answer(Readiness ready, const partition::ClockSta
     annotate(result, marks, Dependencies::of(*binding->view));
     Basis basis = holding.basis_of(result.window);
     basis.shows_states = request.shows_states;
-    AsOf as_of = holding.as_of(result.window, marks);
-    as_of.is_torn |= holding.mixes_dimensions(result.window);
+    const AsOf as_of = holding.as_of(result.window, marks);
     answer.window_versions.push_back(encoded(std::move(result), basis, piece_bytes_max, as_of));
   }
   answer.rest = left_of(request.ends, sweep.ends, swept.rest, request.descending);

@@ -31,10 +31,11 @@ uint64_t records_in(std::span<const PackedPane> panes, TimeRange window) {
 
 Task<std::vector<PanesFound>> pull_changes(const Context& context, SharedPaneSet set, TimeRange range,
                                            std::vector<std::optional<ChangesWanted>> kinds,
-                                           const partition::ClockState& marks) {
+                                           const partition::ClockState& marks, const PinnedRead* pin) {
   const partition::TablePtr table = context.router.table(set->def.table);
   const partition::ReadLevel level{.confirmed = true, .restated = marks.restatements_done()};
   Pull request{{table->id, PullTerms::Purpose::kOnce, {}, level, Priority::kScan}};
+  if (pin != nullptr) pin->apply_to(request.terms);
   for (const std::optional<ChangesWanted>& kind : kinds)
     request.sets.push_back({.set = set, .range = range, .changes = kind});
   Pulled pulled = co_await pull(context, std::move(request), table->partition_ids(), kPatience);
@@ -44,8 +45,14 @@ Task<std::vector<PanesFound>> pull_changes(const Context& context, SharedPaneSet
   co_return std::move(pulled.sets);
 }
 
-CollectedChanges::CollectedChanges(const Context& context, SharedView view, uint32_t after)
-    : context_(context), view_(std::move(view)), after_(after), through_(after), charge_(context) {}
+CollectedChanges::CollectedChanges(const Context& context, SharedView view, uint32_t after,
+                                   std::shared_ptr<const PinnedRead> pin)
+    : context_(context),
+      view_(std::move(view)),
+      pin_(std::move(pin)),
+      after_(after),
+      through_(after),
+      charge_(context) {}
 
 Task<> CollectedChanges::collect(partition::ClockState marks) {
   const uint32_t done = marks.restatements_done();
@@ -63,15 +70,17 @@ bool CollectedChanges::has_pending() const { return through_ == kAll; }
 
 Task<std::set<TimeRange>> CollectedChanges::find_later_moves(std::vector<TimeRange> windows,
                                                              partition::ClockState marks) const {
-  if (windows.empty() || !can_change_groups(states_view_->plan, *context_.router.table(view_->table())))
-    co_return {};
+  if (windows.empty()) co_return {};
+  const bool can_move = can_change_groups(states_view_->plan, *context_.router.table(view_->table()));
+  if (!can_move && view_->def->dimensions.empty()) co_return {};
   // Pending changes have no number of their own, so only their count tells the later ones apart.
   const std::vector<PanesFound> found = co_await pull_changes(
       context_, set_, intersection(hull(windows.front(), windows.back()), {.begin = marks.cutoff}),
-      {ChangesWanted{.after = has_pending() ? after_ : through_, .removed = true}}, marks);
+      {ChangesWanted{.after = has_pending() ? after_ : through_, .removed = true}}, marks, pin_.get());
   std::erase_if(windows, [&, &later = found.front()](TimeRange window) {
     return !later.is_too_much && !later.changes.marked.overlaps(window) &&
-           records_in(later.panes, window) == (has_pending() ? records_in(removed(), window) : 0);
+           (!can_move ||
+            records_in(later.panes, window) == (has_pending() ? records_in(removed(), window) : 0));
   });
   co_return {windows.begin(), windows.end()};
 }
@@ -96,7 +105,7 @@ Task<> CollectedChanges::add(EndSet altered, uint32_t through, const partition::
   if (is_known && !altered.empty()) {
     std::vector<PanesFound> found = co_await pull_changes(
         context_, set_, intersection(windows.covered_by(altered.hull()), {.begin = marks.cutoff}),
-        {ChangesWanted{through_, through}, ChangesWanted{through_, through, true}}, marks);
+        {ChangesWanted{through_, through}, ChangesWanted{through_, through, true}}, marks, pin_.get());
     size_t cells = 0;
     size_t bytes = 0;
     for (size_t kind = 0; kind < panes_.size(); ++kind) {

@@ -19,6 +19,7 @@ struct Required {
   bool counts_pending = false;
 };
 
+class PinnedRead;
 class Subtotals;
 
 struct ReadDemands {
@@ -27,6 +28,8 @@ struct ReadDemands {
   std::shared_ptr<const Subtotals> subtotals;  // Of the view, if it has any here.
   // Under allow_incomplete, those that the read has already waited for in vain, in order.
   std::vector<partition::PartitionId> missing;
+  // If there is one, every window must be as it was at that moment. The mergers cannot go back there.
+  std::shared_ptr<PinnedRead> pin;
 };
 
 }  // namespace millrace::window

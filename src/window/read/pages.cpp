@@ -79,6 +79,22 @@ Task<WindowResult> PageReader::whole() {
       });
 }
 
+Task<SharedWindowVersion> PageReader::spooled() {
+  const auto spool = co_await offload(context_.runtime, Priority::kScan,
+                                      [space = context_.spill] { return std::make_shared<Spool>(space); });
+  WindowVersion all{
+      .result = window_version_->result, .pieces = {{to_bytes(window_version_->result)}}, .spool = spool};
+  while (has_more()) {
+    WindowResult part = co_await next();
+    if (part.error) co_return std::make_shared<WindowVersion>(std::move(part));
+    if (part.rows.rows == 0) continue;
+    co_await offload(context_.runtime, Priority::kScan,
+                     [spool, page = std::move(part)] { spool->add(to_bytes(page)); });
+    ++all.pieces[0].pages;
+  }
+  co_return std::make_shared<WindowVersion>(std::move(all));
+}
+
 Task<WindowResult> PageReader::next_part() {
   if (saved_) co_return co_await saved_->next();
   std::vector<Task<>> fetches;

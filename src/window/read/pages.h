@@ -16,6 +16,8 @@ class PageReader {
   Task<WindowResult> next() { return needs_ranking() ? whole() : next_part(); }
   // Instead, all rows at once. Also throws if they do not fit in memory.
   Task<WindowResult> whole();
+  // Or the same window, with all its pages on this node's disk.
+  Task<SharedWindowVersion> spooled();
 
  private:
   struct Part {

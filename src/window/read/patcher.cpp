@@ -250,7 +250,8 @@ Task<> Patcher::read_again(Work work) {
   const uint32_t restated = changes_.through();
   std::vector<PanesFound> found = co_await pull_changes(
       context_, set, *range,
-      {std::nullopt, ChangesWanted{restated}, ChangesWanted{.after = restated, .removed = true}}, marks_);
+      {std::nullopt, ChangesWanted{restated}, ChangesWanted{.after = restated, .removed = true}}, marks_,
+      of_source_.pin.get());
   const bool is_too_much = std::ranges::any_of(found, &PanesFound::is_too_much);
   const auto sweepers = std::make_shared<std::vector<StateSweeper>>();
   co_await for_each(
@@ -279,7 +280,9 @@ Task<> Patcher::read_source_again(Work work) {
         });
     const TimeRange window = touched.window;
     Recomputation recomputation(context_, narrow, {.of_source = of_source_});
-    const Chunk chunk = co_await recomputation.take({window.end, window.end + 1us}, marks_);
+    Chunk chunk = co_await recomputation.take({window.end, window.end + 1us}, marks_);
+    // If a dimension has changed meanwhile, it reads the source at a pinned moment the second time.
+    if (!is_empty(chunk.rest)) chunk = co_await recomputation.take(chunk.rest, marks_);
     if (chunk.results.empty()) {
       touched.needs_computing = !is_empty(chunk.rest);
       continue;

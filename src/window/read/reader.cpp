@@ -142,9 +142,8 @@ void WindowReader::serve_as_source(ReadDemands demands) {
   recomputation_.leave_out(demands_.missing);
   if (demands_.required) demands_.required->is_for_subscriber = false;
   is_source_ = sources_.prefers_saved = true;
-  if (!demands_.prefers_records) return;
-  sources_.unheld = {};
-  pass_over_saved();
+  if (demands_.prefers_records || demands_.pin) sources_.unheld = {};
+  if (demands_.prefers_records) pass_over_saved();
 }
 
 Duration WindowReader::clock_patience() const {
@@ -260,7 +259,7 @@ void WindowReader::find_sources() {
 // The table is scanned only for windows that the mergers say they do not hold, or for a reader that will do
 // without some partitions. It never is because a merger is slow.
 Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
-  if (!view_->has_panes() || stuck_seal_ || !recomputation_.missing().empty() ||
+  if (!view_->has_panes() || demands_.pin || stuck_seal_ || !recomputation_.missing().empty() ||
       !context_.views.exists(view_->id()))
     co_return {};
   const partition::ClockState& marks = clock_.marks;
@@ -444,6 +443,11 @@ Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
         !is_empty(intersection(ends, co_await find_lost_windows(context_, view_, clock_.marks))))
       throw Error(kClockMoved, "view \"{}\" has yet to mark the windows that a loss took", view_->def->name);
     auto [windows, rest] = co_await saved_reader_.list(saved_in, ends);
+    if (sources_.whole.contains(ends.begin) &&
+        std::ranges::any_of(windows, std::bind_front(&WindowReader::may_be_later_than_pin, this))) {
+      pass_over_saved();
+      co_return stretch;
+    }
     for (SavedWindow& window : windows) window.forget_erased_values(clock_.marks);
     stretch.window_versions = co_await unsaved_.load(saved_reader_, saved_in, windows, groups_);
     if (stretch.window_versions.size() == windows.size()) stretch.rest = rest;
@@ -459,6 +463,16 @@ Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
     if (saved_state_ != SavedState::kTrusted) co_return {.rest = ends};
   }
   co_return stretch;
+}
+
+// A saved window can be patched up to the pinned moment, but not taken back to it.
+bool WindowReader::may_be_later_than_pin(const SavedWindow& window) const {
+  if (!demands_.pin) return false;
+  const partition::ClockState& marks = demands_.pin->marks();
+  const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
+  const bool was_saved_before = rollup != nullptr && window.record.window_end <= rollup->saved.through &&
+                                window.record.restated() <= rollup->saved.restated;
+  return !was_saved_before && window.head.counted_through > marks.restatements.done;
 }
 
 Task<WindowReader::Stretch> WindowReader::take_recomputed(TimeRange ends) {
@@ -544,19 +558,37 @@ Task<std::optional<WindowResult>> WindowReader::next_whole() {
   co_return co_await PageReader(context_, view_, window_version).whole();
 }
 
-// Whether it is closed or stacked, and has all its records, but its rows did not fit in memory.
+// Whether it has all its records, but its rows did not fit in memory.
 bool WindowReader::needs_parts(const WindowResult& result) const {
   return result.error && result.error->is(sqlstate::kOutOfMemory) &&
-         sources_.whole.contains(result.window.end) &&
-         (result.window.end <= clock_.marks.seal() || view_->is_stacked()) && !recomputation_.is_incomplete();
+         sources_.whole.contains(result.window.end) && !recomputation_.is_incomplete();
 }
 
 Task<SharedWindowVersion> WindowReader::next_of_any_size() {
   const SharedWindowVersion window_version = co_await next_window_version();
-  if (!window_version || !needs_parts(window_version->result)) co_return window_version;
+  co_return window_version ? co_await secured(window_version) : nullptr;
+}
+
+// The same window, in a form that can be read to its end. Mergers can compute a closed window's pages again,
+// but they lose an open one's when they fail over or run short of memory. So those go to this node's disk
+// before the first is given out, since that cannot be taken back.
+Task<SharedWindowVersion> WindowReader::secured(SharedWindowVersion window_version) {
+  const WindowResult& result = window_version->result;
+  if (needs_parts(result)) co_return co_await recompute_to_disk(result.window);
+  if (is_closed(result.status) || !window_version->is_paged()) co_return window_version;
   try {
-    co_return marked_if_disputed(co_await Recomputation(context_, narrowed_, {.of_source = demands_})
-                                     .spool(window_version->result.window, clock_.marks));
+    co_return co_await PageReader(context_, view_, window_version).spooled();
+  } catch (const Error& error) {
+    if (error.is(SpillSpace::kDiskFull)) co_return window_version;
+    if (!error.is(sqlstate::kUnavailable)) throw;
+  }
+  co_return co_await recompute_to_disk(result.window);
+}
+
+Task<SharedWindowVersion> WindowReader::recompute_to_disk(TimeRange window) {
+  try {
+    co_return marked_if_disputed(
+        co_await Recomputation(context_, narrowed_, {.of_source = demands_}).spool(window, clock_.marks));
   } catch (const Error& error) {
     throw error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
   }
@@ -579,10 +611,11 @@ Task<WindowResult> WindowReader::next_part() {
 Task<std::optional<WindowResult>> WindowReader::next_rows() {
   if (!request_.in_parts) co_return co_await next_whole();
   if (std::holds_alternative<std::monostate>(in_hand_)) {
-    // Each part would read all of a stacked view's source again.
-    const bool spools = view_->is_stacked();
-    const SharedWindowVersion window_version = co_await (spools ? next_of_any_size() : next_window_version());
+    SharedWindowVersion window_version = co_await next_window_version();
     if (!window_version) co_return std::nullopt;
+    // Each part would read all of a stacked view's source again, and an open window changes between them.
+    const bool spools = view_->is_stacked() || window_version->result.window.end > clock_.marks.seal();
+    if (spools) window_version = co_await secured(window_version);
     if (!spools && needs_parts(window_version->result)) {
       in_hand_.emplace<InParts>(context_, narrowed_, window_version->result.window);
     } else if (window_version->is_paged()) {

@@ -27,7 +27,7 @@ class WindowReader final : public Reading {
 
   // The next window that has records, though it may have no rows or have failed. Null at the end.
   Task<SharedWindowVersion> next_window_version();
-  // As that, but a closed window whose rows do not fit in memory comes in pages from this node's disk.
+  // As that, but a window whose rows do not fit in memory comes in pages from this node's disk.
   Task<SharedWindowVersion> next_of_any_size();
   bool has_window_version() const { return !ready_.empty(); }
   // As next_window_version(), with its rows, however many.
@@ -76,6 +76,8 @@ class WindowReader final : public Reading {
 
   Task<std::optional<WindowResult>> next_rows();
   bool needs_parts(const WindowResult& result) const;
+  Task<SharedWindowVersion> recompute_to_disk(TimeRange window);
+  Task<SharedWindowVersion> secured(SharedWindowVersion window_version);
   Task<WindowResult> next_part();
   Task<> find_next(Future<Outcome> outcome);
   Task<> watch_partitions(Future<Outcome> outcome) const;
@@ -91,6 +93,7 @@ class WindowReader final : public Reading {
   Task<Stretch> take_from_mergers(TimeRange ends);
   Task<Stretch> take_saved(TimeRange ends);
   Task<Stretch> take_recomputed(TimeRange ends);
+  bool may_be_later_than_pin(const SavedWindow& window) const;
   Task<> check_loss_of_saved();
   bool has_new_loss(const partition::ClockState& marks) const;
   Task<ReadWindows::Answer> ask_mergers(TimeRange ends);

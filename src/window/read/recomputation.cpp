@@ -18,8 +18,10 @@ constexpr uint32_t kChunkWindowsMax = 1024;
 constexpr int kUnrolledWindowsMin = 64;
 constexpr uint32_t kSlicesMax = 64;
 constexpr size_t kSmallChunkBytes = size_t{4} << 20;
-// See SourceRows::end_slice(). No caller gets it.
+// No caller gets these. The first says that a stacked view's source must be read again. The second goes from
+// the source to the view above it, whose pinned snapshots are gone.
 constexpr std::string_view kSourceChanged = "40000";
+constexpr std::string_view kPinLost = "40002";
 
 Task<Chunk> ranked(Runtime& runtime, SharedView view, Chunk chunk) {
   co_return co_await offload_stoppable(runtime, Priority::kScan, [view, chunk = std::move(chunk)]() mutable {
@@ -30,10 +32,6 @@ Task<Chunk> ranked(Runtime& runtime, SharedView view, Chunk chunk) {
 
 bool grows_with_records(const expr::State& state) {
   return state.distinct || state.kind >= expr::State::Kind::kDistinctSketch;
-}
-
-Error changed_during_read(const View& view) {
-  return {kClockMoved, "a large window of view \"{}\" changed while it was read", view.def->name};
 }
 
 }  // namespace
@@ -69,7 +67,7 @@ void Recomputation::annotate(WindowResult& result, const partition::ClockState& 
 }
 
 SharedWindowVersion Recomputation::failed(WindowResult result, const partition::ClockState& marks) const {
-  result.status = Status::kFailed;
+  result.status = result.window.end <= marks.seal() ? Status::kFailed : Status::kProvisional;
   annotate(result, marks);
   return std::make_shared<WindowVersion>(std::move(result));
 }
@@ -89,16 +87,87 @@ void Recomputation::start_over(const SharedView& view) {
   charge_.set(0);
 }
 
-void Recomputation::begin_slices() {
-  sliced_read_ = context_.runtime.random() | 1;
-  sliced_as_of_.reset();
-  if (source_) source_->begin_slices();
+// A view's source has the pin of the view above it, if that has one.
+Task<> Recomputation::pin(const partition::ClockState& marks) {
+  pin_ = options_.of_source.pin;
+  if (pin_) co_return;
+  pin_ = std::make_shared<PinnedRead>(context_, view_, marks, missing_);
+  co_await pin_->begin();
+}
+
+Task<> Recomputation::begin_slices(const partition::ClockState& marks) {
+  if (source_) co_return source_->begin_slices();
+  co_await pin(marks);
+}
+
+Error Recomputation::changed_during_read() const {
+  return {options_.of_source.pin ? kPinLost : kClockMoved,
+          "a window of view \"{}\" changed while it was read", view_->def->name};
 }
 
 ReadDemands Recomputation::demands_of_source() const {
   ReadDemands demands = options_.of_source;
   if (!missing_.empty()) demands.missing = missing_;
+  if (source_counts_pending_ && demands.required) demands.required->counts_pending = true;
+  if (!pins_source_) return demands;
+  demands.pin = pin_;
+  demands.subtotals = nullptr;
   return demands;
+}
+
+// A stacked view's source windows are read one after another, from wherever is cheapest. They join one state
+// of the dimensions if they count all changes up to some moment, and no change comes until the last is read.
+// If one does, this throws kSourceChanged, and from then on it has the source read at a pinned moment.
+template <class T>
+Task<T> Recomputation::at_one_state(TimeRange time, const partition::ClockState& marks,
+                                    std::function<Task<T>()> work) {
+  if (!source_ || options_.of_source.pin || !can_dimensions_change(time, marks)) co_return co_await work();
+  if (!pins_source_) {
+    const std::optional<DimensionStamp> before = co_await survey_dimensions(time);
+    if (!before) co_return co_await work();
+    if (before->any_time != pulled_stamp_.any_time) workspace_ = nullptr;
+    pulled_stamp_ = *before;
+    T result = co_await work();
+    const std::optional<DimensionStamp> after = co_await survey_dimensions(time);
+    if (after && after->before_end == before->before_end) co_return result;
+    pins_source_ = source_counts_pending_ = true;
+    throw Error(kSourceChanged, "a dimension has changed");
+  }
+  ++context_.runtime.metrics()["window_pinned_sources_total"];
+  workspace_ = nullptr;
+  co_await pin(marks);
+  TaskScope keeping;
+  keeping.spawn(pin_->keep_pinned());
+  try {
+    co_return co_await work();
+  } catch (const Error& error) {
+    throw error.is(kPinLost) ? changed_during_read() : error;
+  }
+}
+
+// Windows stay as they are once their records have expired, or their time is closed to changes.
+bool Recomputation::can_dimensions_change(TimeRange time, const partition::ClockState& marks) const {
+  const bool is_closed = context_.router.table(view_->table())->options.allowed_lateness == 0s &&
+                         marks.late_records_are_restated && time.end <= marks.seal();
+  return !view_->def->dimensions.empty() && time.end > marks.cutoff && !is_closed;
+}
+
+// Also finds out whether the source has changes that a reader which follows the restatements would leave out.
+Task<std::optional<DimensionStamp>> Recomputation::survey_dimensions(TimeRange time) {
+  const std::optional<Required>& required = options_.of_source.required;
+  const partition::TablePtr table = context_.router.table(view_->table());
+  Survey found = co_await survey(context_,
+                                 {table->id,
+                                  without(table->partition_ids(), missing_),
+                                  {time.end - 1us, time.end},
+                                  confirmed_for(*view_->def),
+                                  required ? required->restated : UINT32_MAX},
+                                 kPatience);
+  leave_out(std::move(found.missing));
+  source_counts_pending_ = std::ranges::any_of(found.changes, [&](const partition::Change& change) {
+    return change.removes && change.times.overlaps(time) && change.reaches(view_->def->dimensions);
+  });
+  co_return found.joined.transform([](const JoinedState& joined) { return joined.stamp; });
 }
 
 void Recomputation::leave_out(std::vector<partition::PartitionId> missing) {
@@ -166,7 +235,8 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::ClockState marks) {
   const Timestamp sealed = is_incomplete() ? kBeginningOfTime : marks.seal();
   Chunk chunk{.rest = {some.end, some.begin}};
   try {
-    chunk = co_await (slice_.count > 1 ? sweep_in_slices(some, marks) : sweep(some, marks));
+    chunk = co_await at_one_state<Chunk>(
+        needed, marks, [&] { return slice_.count > 1 ? sweep_in_slices(some, marks) : sweep(some, marks); });
     const bool is_small = panes_->memory_bytes < kSmallChunkBytes;
     const bool is_short = span < std::min(view_->plan.window.size, 32 * view_->plan.window.slide);
     if (is_empty(chunk.rest) && (is_small || is_short))
@@ -203,14 +273,14 @@ Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const p
                                                          bool is_pinned) {
   if (!unrolled_) unrolled_ = std::make_shared<UnrolledView>(*view_, *context_.router.table(view_->table()));
   workspace_ = nullptr;
-  if (is_pinned) begin_slices();
+  if (is_pinned) co_await pin(marks);
   PanesFound found;
   std::optional<uint64_t> joined_as;
   for (const auto& [set, range] : unrolled_->layers(some)) {
     std::optional<std::vector<PackedPane>> panes = co_await pull_part(set, range, marks, is_pinned);
     if (!panes) co_return std::nullopt;
-    if (joined_as && joined_as != pulled_stamp_.any_time) {
-      if (is_pinned) throw changed_during_read(*view_);
+    if (pulled_stamp_.has_several_versions() || (joined_as && joined_as != pulled_stamp_.any_time)) {
+      if (is_pinned) throw changed_during_read();
       found = {};
       co_return co_await sweep_unrolled(some, marks, true);
     }
@@ -247,8 +317,8 @@ Task<Chunk> Recomputation::sweep(TimeRange some, const partition::ClockState& ma
   if (slices_source) co_await source_->begin_slice(needed, demands_of_source());
   if (!co_await load(needed, marks, false)) {
     start_over(view);
-    if (!has_pinned_slices()) begin_slices();
-    if (!co_await load(needed, marks, true)) throw changed_during_read(*view_);
+    if (!has_pinned_slices()) co_await pin(marks);
+    if (!co_await load(needed, marks, true)) throw changed_during_read();
   }
   if (slices_source && !source_->end_slice()) throw Error(kSourceChanged, "a view's source has changed");
   const SweepRequest request{some, options_.descending, kChunkWindowsMax,
@@ -265,7 +335,7 @@ Task<Chunk> Recomputation::sweep(TimeRange some, const partition::ClockState& ma
 
 // `some` is one window. Its rows must still fit, but those are few if it has a HAVING.
 Task<Chunk> Recomputation::sweep_in_slices(TimeRange some, const partition::ClockState& marks) {
-  begin_slices();
+  co_await begin_slices(marks);
   std::vector<WindowResult> slices;
   Charge charge(context_);
   size_t bytes = 0;
@@ -289,7 +359,7 @@ Task<Chunk> Recomputation::sweep_in_slices(TimeRange some, const partition::Cloc
 }
 
 Task<Recomputation::Part> Recomputation::take_part(TimeRange window, partition::ClockState marks) {
-  if (sliced_read_ == 0) begin_slices();
+  if (!pin_) co_await begin_slices(marks);
   for (slice_.count = std::max(slice_.count, 4U);; slice_.count *= 4) {
     try {
       Part part = co_await (view_->ranking ? sweep_part_of_top(window, marks) : sweep_part(window, marks));
@@ -307,7 +377,8 @@ Task<Recomputation::Part> Recomputation::take_part(TimeRange window, partition::
 Task<SharedWindowVersion> Recomputation::spool(TimeRange window, partition::ClockState marks) {
   for (slice_.count = 4;;) {
     try {
-      co_return co_await spool_parts(window, marks);
+      co_return co_await at_one_state<SharedWindowVersion>(window, marks,
+                                                           [&] { return spool_parts(window, marks); });
     } catch (const Error& error) {
       if (error.is(kSourceChanged)) continue;
       if (error.is(SpillSpace::kDiskFull)) {
@@ -329,7 +400,7 @@ Task<SharedWindowVersion> Recomputation::spool_parts(TimeRange window, const par
   WindowVersion window_version{
       .result = {window, window.end <= marks.seal() ? Status::kFinal : Status::kProvisional}, .spool = spool};
   annotate(window_version.result, marks);
-  begin_slices();
+  co_await begin_slices(marks);
   ranked_ = {};
   ranked_records_.clear();
   const size_t page_rows = 2 * Piece::kPageRows / slice_.count;
@@ -432,12 +503,14 @@ Task<Recomputation::Part> Recomputation::sweep_part_of_top(TimeRange window,
   co_return part;
 }
 
-// Whether a record could move between two slices, so that they must be of one moment.
+// Whether a record could move between two slices, or they could join other rows, so that they must be of one
+// moment.
 bool Recomputation::has_pinned_slices() const {
-  return slice_.count > 1 && set_->can_regroup(*context_.router.table(view_->table()));
+  return slice_.count > 1 &&
+         (!set_->dimensions.empty() || set_->can_regroup(*context_.router.table(view_->table())));
 }
 
-// Makes the store hold just the panes of `needed`. False if a dimension has changed between two of them.
+// Makes the store hold just the panes of `needed`. False if they join several states of a dimension.
 Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& marks, bool is_repeated) {
   held_ = intersection(held_, needed);
   if (is_empty(held_)) held_ = {needed.begin, needed.begin};
@@ -447,7 +520,7 @@ Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& ma
             ? TimeRange{held_.end, held_.end + std::min(pull_span_, needed.end - held_.end)}
             : TimeRange{held_.begin - std::min(pull_span_, held_.begin - needed.begin), held_.begin};
     std::optional<std::vector<PackedPane>> pulled =
-        co_await pull_part(set_, part, marks, has_pinned_slices() || (is_repeated && part != needed));
+        co_await pull_part(set_, part, marks, has_pinned_slices() || is_repeated);
     if (pulled) charge_.set(panes_->memory_bytes + bytes_to_unpack(*panes_, *pulled));
     if (!pulled || charge_.is_excessive()) {
       charge_.set(2 * panes_->memory_bytes);
@@ -459,13 +532,16 @@ Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& ma
       pull_span_ = (part.end - part.begin) / 4;
       continue;
     }
-    if (is_empty(held_)) {
+    if (!source_ && pulled_stamp_.has_several_versions()) co_return false;
+    if (source_ || is_empty(held_)) {
       held_stamp_ = pulled_stamp_;
     } else {
       const auto [earlier, later] = part.begin == held_.end ? std::pair(held_stamp_, pulled_stamp_)
                                                             : std::pair(pulled_stamp_, held_stamp_);
       if (!later.continues(earlier)) co_return false;
-      held_stamp_ = {earlier.before_begin, later.before_end};
+      // Unless both are of one moment, neither moment stands for all the panes.
+      held_stamp_ = {earlier.before_begin, later.before_end,
+                     earlier.any_time == later.any_time ? later.any_time : context_.runtime.random()};
     }
     // Or after one crowded instant, the rest of a day would be pulled in milliseconds.
     if (PanesFound{*pulled}.bytes() < kSmallChunkBytes / 16)
@@ -488,7 +564,7 @@ Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& ma
   co_return true;
 }
 
-// Nothing if it is too much. Pinned parts are of the same moment as the first since begin_slices().
+// Nothing if it is too much. Pinned parts are all of the moment of the last pin().
 Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPaneSet set, TimeRange part,
                                                                       const partition::ClockState& marks,
                                                                       bool is_pinned) {
@@ -500,25 +576,22 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPane
   const partition::TablePtr table = context_.router.table(view_->table());
   Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan},
                {{std::move(set), part}}};
-  if (is_pinned) {
-    request.terms.sliced_read = sliced_read_;
-    request.terms.as_of = sliced_as_of_;
-    request.terms.level.sealed_through = marks.seal();  // The first snapshots serve all the window.
-  }
+  const std::shared_ptr<PinnedRead> pin = is_pinned ? pin_ : options_.of_source.pin;
+  if (pin) pin->apply_to(request.terms);
   Pulled pulled;
   do {
     request.terms.is_apart = is_slow_;
     pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
   } while (pulled.sets[0].is_slow && !std::exchange(is_slow_, true));
   leave_out(pulled.missing);
-  if (!pulled.is_consistent && request.terms.as_of) throw changed_during_read(*view_);
+  if (!pulled.is_consistent && pin && pin->has_begun()) throw changed_during_read();
   if (!pulled.is_consistent) throw loss_during_read(*view_);
   if (pulled.cutoff > part.begin)
     throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
   if (pulled.sets[0].error) throw Error(*pulled.sets[0].error);
   if (pulled.sets[0].is_too_much) co_return std::nullopt;
   pulled_stamp_ = pulled.sets[0].changes.stamp;
-  if (is_pinned && !sliced_as_of_) sliced_as_of_ = std::move(pulled.sets[0].changes.positions);
+  if (pin) pin->note_answer(pulled.sets[0]);
   co_return std::move(pulled.sets[0].panes);
 }
 

@@ -4,6 +4,7 @@
 
 #include "window/definition/end_set.h"
 #include "window/panes/sweep.h"
+#include "window/read/pinned_read.h"
 #include "window/read/source_rows.h"
 #include "window/read/unrolled_view.h"
 #include "window/results/window_version.h"
@@ -69,7 +70,13 @@ class Recomputation {
   };
 
   void start_over(const SharedView& view);
-  void begin_slices();
+  Task<> pin(const partition::ClockState& marks);
+  Task<> begin_slices(const partition::ClockState& marks);
+  Error changed_during_read() const;
+  template <class T>
+  Task<T> at_one_state(TimeRange time, const partition::ClockState& marks, std::function<Task<T>()> work);
+  bool can_dimensions_change(TimeRange time, const partition::ClockState& marks) const;
+  Task<std::optional<DimensionStamp>> survey_dimensions(TimeRange time);
   ReadDemands demands_of_source() const;
   void annotate(WindowResult& result, const partition::ClockState& marks) const;
   SharedWindowVersion failed(WindowResult result, const partition::ClockState& marks) const;
@@ -105,9 +112,10 @@ class Recomputation {
 
   // The groups that the store is for. A window with too many for this node is computed a part at a time.
   Shard slice_;
-  // As in PullTerms, for all the slices of one window.
-  uint64_t sliced_read_ = 0;
-  std::optional<ChangePositions> sliced_as_of_;
+  std::shared_ptr<PinnedRead> pin_;  // For all the slices of one window, or for one run of windows.
+  // Of a stacked view: a dimension has changed while its source was read, or had changed shortly before.
+  bool pins_source_ = false;
+  bool source_counts_pending_ = false;
   Batch last_key_;                     // That take_part() has given.
   Ranking::Progress ranked_;           // The same for a top.
   std::set<uint64_t> ranked_records_;  // How many records the window had in each scan for those ranks.

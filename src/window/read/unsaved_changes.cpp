@@ -28,7 +28,7 @@ Task<> UnsavedChanges::find(TimeRange ends, partition::ClockState marks, ReadDem
   const SharedView shown = showing_states(view_, *context_.router.table(view_->table()));
   tried_.add_windows(ends, view_->windows);
   forget();
-  CollectedChanges changes(context_, shown, rollup.saved.restated);
+  CollectedChanges changes(context_, shown, rollup.saved.restated, of_source.pin);
   Patcher patcher(context_, shown, rollup.saved_in, changes, marks, std::move(of_source), 0);
   EndSet known;
   known.add_windows(ends, view_->windows);

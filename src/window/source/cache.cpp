@@ -50,13 +50,6 @@ bool is_for_finals(const PullTerms& terms) {
   return terms.purpose == Purpose::kSeal && terms.priority == Priority::kPane;
 }
 
-// Without them, the set would fail a scan for all that share it.
-bool has_dimensions(const PaneSet& set, std::span<const partition::Snapshot> views) {
-  return std::ranges::all_of(set.dimensions, [&](partition::TableId id) {
-    return std::ranges::all_of(views, [&](const auto& view) { return view.dimensions.find(id) != nullptr; });
-  });
-}
-
 }  // namespace
 
 PaneCache::Entry::Entry(const Context& context, LocalPanes panes)
@@ -88,9 +81,10 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
   // own.
   const Instant asked_at = context_.runtime.now();
   const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, request.terms.table);
-  const bool shares =
-      table && request.terms.shard.count > 1 &&
-      std::ranges::any_of(sets, [&](const Known& known) { return known.set->can_regroup(*table); });
+  const bool shares = table && request.terms.shard.count > 1 &&
+                      (!joined.empty() || std::ranges::any_of(sets, [&](const Known& known) {
+                        return known.set->can_regroup(*table);
+                      }));
   const std::shared_ptr<SharedSnapshots::Meeting> meeting = co_await shared_.meet(request.terms);
   const uint32_t next_id = context_.catalog.state()->next_id;
   Chosen chosen;  // Held from one try to the next.
@@ -98,10 +92,17 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
     PullPanes::Reply reply;
     const std::vector<partition::Snapshot> latest = co_await read(request, reply);
     if (latest.empty() || !reply.is_consistent) co_return reply;
-    Reading reading{asked_at};
-    reading.views = shares && reads == 0
-                        ? shared_.share(request, meeting.get(), {request.terms.level, next_id, latest})
-                        : latest;
+    Reading reading{asked_at, latest};
+    if (request.terms.refreshed_at) {
+      reading.views = as_refreshed(request, latest);
+    } else if (shares && reads == 0) {
+      reading.views = shared_.share(request, meeting.get(), {request.terms.level, next_id, latest});
+    }
+    const auto has_rejoined = [](const partition::Snapshot& view) {
+      return view.last_dimension_change({}) > 0;
+    };
+    if (request.terms.purpose == Purpose::kRefresh && std::ranges::any_of(reading.views, has_rejoined))
+      kept_.keep(request.terms.table, reading.views);
     std::shared_ptr<void> sealing;
     if (is_for_finals(request.terms)) {
       const auto seal = sealing_.emplace(sealing_.end(), request.terms.table, context_.runtime.now(),
@@ -120,6 +121,22 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
     co_return reply;
   }
   throw Error(sqlstate::kBusy, "the panes keep changing");
+}
+
+// Goes back to the snapshots of the refresh that the request names, where they are kept and will do.
+std::vector<partition::Snapshot> PaneCache::as_refreshed(const PullPanes& request,
+                                                         std::vector<partition::Snapshot> views) const {
+  const PullTerms& terms = request.terms;
+  for (partition::Snapshot& view : views) {
+    std::array earlier{view};
+    const auto is_ahead = [&](const PanesWanted& set) { return is_ahead_of(set.held.positions, earlier); };
+    if (kept_.go_back(terms.table, *terms.refreshed_at, earlier) &&
+        earlier[0].header.seal >= terms.level.sealed_through &&
+        earlier[0].header.last_loss == view.header.last_loss &&
+        has_dimensions(terms.level.dimensions, earlier) && std::ranges::none_of(request.sets, is_ahead))
+      view = std::move(earlier[0]);
+  }
+  return views;
 }
 
 bool PaneCache::holds_up_finals(partition::TableId table) const {
@@ -159,7 +176,8 @@ Task<std::vector<partition::Snapshot>> PaneCache::read(const PullPanes& request,
   for (const PanesWanted& set : request.sets)
     reply.is_consistent &= !is_ahead_of(set.held.positions, views.served);
   if (terms.sliced_read != 0) {
-    reply.is_consistent &= sliced_.go_back(request, views.served);
+    reply.is_consistent &= pinned_.go_back(request, views.served);
+    if (reply.is_consistent) reply.is_consistent = co_await pinned_.join_named(terms, views.served);
   } else if (terms.as_of) {
     reply.is_consistent &= kept_.go_back(terms.table, *terms.as_of, views.served);
   }
@@ -204,7 +222,7 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
   }
   for (size_t i = 0; Pass& pass : passes) {
     note_corrections(*sets[i].set, reading.views, pass.panes);
-    reply.sets[i].changes.stamp = stamp_of(*sets[i].set, request.sets[i].range, reading.views);
+    reply.sets[i].changes.stamp = stamp_of(sets[i].set->dimensions, request.sets[i].range, reading.views);
     PanesFound& found = reply.sets[i++];
     found.is_too_much = pass.is_too_much;
     found.is_slow = pass.is_too_much && pass.is_slow;
@@ -212,7 +230,7 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
     for (SplitPane& pane : pass.panes) found.panes.push_back(std::move(pane[terms.shard.index]));
   }
   if (terms.sliced_read == 0) co_return;
-  sliced_.keep(terms.sliced_read, reading.views);
+  pinned_.keep(terms.sliced_read, reading.views);
   for (PanesFound& found : reply.sets) found.changes.positions = positions_of(reading.views);
 }
 
@@ -376,18 +394,41 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
       all[set].add(!has_range              ? PanesFound{.is_too_much = true}
                    : range == wanted.range ? panes.answer(wanted, terms.shard.index)
                                            : panes.answer({.range = range}, terms.shard.index));
-      all[set].changes.stamp.is_mixed |=
-          terms.purpose == Purpose::kRefresh && !panes.joins_as(reading.views, range);
     }
     all[set].changes.positions = positions;
-    all[set].changes.stamp.add(stamp_of(*sets[set].set, wanted.range, reading.views));
+    all[set].changes.stamp = stamp_of(sets[set].set->dimensions, wanted.range, reading.views);
     if (chosen[set].empty()) continue;
+    if (terms.purpose == Purpose::kRefresh)
+      stamp_refresh(terms, chosen[set], wanted.range, reading, all[set].changes);
     all[set].processor_time = chosen[set][0].entry->cost->take_unreported();
     if (terms.purpose == Purpose::kSeal)
       seals_fetched(key_of(terms, wanted.set)).at(terms.shard.index) = wanted.range.end;
   }
   if (terms.purpose == Purpose::kSeal) co_await add_deltas(request, sets, reading, sealed, all);
   co_return all;
+}
+
+// Open panes may have been read a moment earlier or later, as for another shard. If a dimension has changed
+// in between, the answer is stamped by the snapshots that they came from, so that the shards agree.
+void PaneCache::stamp_refresh(const PullTerms& terms, std::span<const Piece> pieces, TimeRange range,
+                              const Reading& reading, ChangesFound& found) const {
+  const auto all_join_as = [&](std::span<const partition::Snapshot> views) {
+    return std::ranges::all_of(
+        pieces, [&](const Piece& piece) { return piece.entry->panes.joins_as(views, piece.range); });
+  };
+  if (all_join_as(reading.views)) return;
+  ChangePositions read_at;
+  for (const Piece& piece : pieces) read_at.merge(auto(piece.entry->panes.refreshed_at()));
+  std::vector<partition::Snapshot> views = reading.views;
+  // A reader's panes must be no older than its request.
+  const bool may_be_older = !terms.level.confirmed;
+  if (may_be_older && kept_.go_back(terms.table, read_at, views) && all_join_as(views) &&
+      has_dimensions(pieces[0].entry->panes.set().dimensions, views)) {
+    found.positions = positions_of(views);
+    found.stamp = stamp_of(pieces[0].entry->panes.set().dimensions, range, views);
+  } else {
+    found.stamp.is_mixed = true;
+  }
 }
 
 Task<> PaneCache::add_deltas(const PullPanes& request, std::span<const Known> sets, const Reading& reading,
@@ -494,7 +535,8 @@ void PaneCache::add_companions(partition::TableId table, std::span<const partiti
       LocalPanes& panes = entry->panes;
       if (entry->state != Entry::State::kFilling || entry->is_updating || entry->is_due_for_seal() ||
           entry->is_slow || panes.is_large() || !std::ranges::includes(served, panes.partitions()) ||
-          panes.is_ahead_of(views) || panes.keeps_changing(views) || !has_dimensions(panes.set(), views))
+          panes.is_ahead_of(views) || panes.keeps_changing(views) ||
+          !has_dimensions(panes.set().dimensions, views))
         continue;
       entry->is_updating = true;
       jobs.push_back({entry, panes.plan_refresh(LocalPanes::Refresh::kFill, views, event_time(table))});
@@ -632,7 +674,8 @@ Task<> PaneCache::fill(partition::TableId table, std::vector<SharedEntry> entrie
     std::vector<Job> jobs;
     for (const SharedEntry& entry : entries) {
       if (entry->is_updating || entry->is_due_for_seal() || entry->is_slow != is_apart ||
-          entry->panes.is_ahead_of(views.served) || !has_dimensions(entry->panes.set(), views.served))
+          entry->panes.is_ahead_of(views.served) ||
+          !has_dimensions(entry->panes.set().dimensions, views.served))
         continue;
       if (entry->panes.keeps_changing(views.served)) {
         entry->fill_at = context_.runtime.now() + kFillGapMax;

@@ -8,8 +8,8 @@
 #include "window/definition/turns.h"
 #include "window/source/kept_snapshots.h"
 #include "window/source/local_panes.h"
+#include "window/source/pinned_snapshots.h"
 #include "window/source/shared_snapshots.h"
-#include "window/source/sliced_reads.h"
 
 namespace millrace::window {
 
@@ -26,6 +26,7 @@ class PaneCache {
   Task<PullPanes::Reply> answer(PullPanes request, std::vector<Known> sets);
   // Whether finals have long waited for this node's panes.
   bool holds_up_finals(partition::TableId table) const;
+  PinnedSnapshots& pinned() { return pinned_; }
 
  private:
   // What panes must agree on to stand in for each other.
@@ -120,6 +121,10 @@ class PaneCache {
   Task<std::optional<std::vector<PanesFound>>> answer_from(const PullPanes& request,
                                                            std::span<const Known> sets,
                                                            const Reading& reading, Chosen& chosen);
+  void stamp_refresh(const PullTerms& terms, std::span<const Piece> pieces, TimeRange range,
+                     const Reading& reading, ChangesFound& found) const;
+  std::vector<partition::Snapshot> as_refreshed(const PullPanes& request,
+                                                std::vector<partition::Snapshot> views) const;
   Task<> add_deltas(const PullPanes& request, std::span<const Known> sets, const Reading& reading,
                     std::span<const std::vector<SealedAt>> sealed, std::span<PanesFound> found);
   std::optional<PanesFound> refusal(const PullTerms& terms, PaneSetId set) const;
@@ -152,7 +157,7 @@ class PaneCache {
   std::list<Seal> sealing_;
   KeptSnapshots kept_{context_.runtime};
   SharedSnapshots shared_{context_.runtime};
-  SlicedReads sliced_{context_.runtime};
+  PinnedSnapshots pinned_{context_};
   Growth growth_;
   Turns long_scans_;
   Turns long_scans_apart_;

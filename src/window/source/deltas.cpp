@@ -1,7 +1,18 @@
 #include "window/source/deltas.h"
 
+#include <xxhash.h>
+
+#include "partition/table/small_dimension.h"
+
 namespace millrace::window {
 namespace {
+
+// Digests are added up over partitions. A CRC would not do, since it is linear, and the partitions' equal
+// positions would cancel out in most bits of the sum.
+uint64_t digest_of(const auto& value, partition::PartitionId partition) {
+  const Bytes bytes = to_bytes(value);
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), partition);
+}
 
 // A merger's panes may have been joined up to the windows' edges.
 void mark(const PaneSet& set, const TimeRanges& times, ChangesFound& changes) {
@@ -38,15 +49,22 @@ TimeRanges moved_after(uint32_t restated, std::span<const partition::Snapshot> v
   return times;
 }
 
-DimensionStamp stamp_of(const PaneSet& set, TimeRange range, std::span<const partition::Snapshot> views) {
+DimensionStamp stamp_of(const std::set<partition::TableId>& joined, TimeRange range,
+                        std::span<const partition::Snapshot> views) {
   DimensionStamp stamp;
-  if (set.dimensions.empty()) return stamp;
+  if (joined.empty()) return stamp;
   for (const partition::Snapshot& view : views) {
     const auto digest_before = [&](Timestamp time) -> uint64_t {
       const uint64_t last = view.last_dimension_change({.end = time});
-      return last == 0 ? 0 : checksum(to_bytes(last).view(), view.partition);
+      return last == 0 ? 0 : digest_of(last, view.partition);
     };
-    stamp.add({digest_before(range.begin), digest_before(range.end), digest_before(kEndOfTime)});
+    DimensionStamp own{digest_before(range.begin), digest_before(range.end), digest_before(kEndOfTime)};
+    for (const partition::TableId id : joined) {
+      // The bit keeps a digest apart from zero and from kSeveralVersions.
+      if (const auto small = partition::find_small(view.dimensions, id))
+        own.versions = (own.versions * 31 + small->digest_before(range.end)) | 2;
+    }
+    stamp.add(own);
   }
   return stamp;
 }
@@ -78,7 +96,7 @@ void note_corrections(const PaneSet& set, std::span<const partition::Snapshot> v
       for (const Windows& kind : set.windows)
         windows.end = std::max(windows.end, kind.last_starting_by(stretch.begin).end);
       const auto last = last_change(windows);
-      const uint64_t each = last == kNone ? 0 : checksum(to_bytes(last).view(), view.partition);
+      const uint64_t each = last == kNone ? 0 : digest_of(last, view.partition);
       for (PackedPane& shard : pane) shard.changes += each * shard.records;
     }
   }

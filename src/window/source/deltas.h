@@ -17,9 +17,16 @@ struct SealedAt {
 ChangePositions positions_of(std::span<const partition::Snapshot> views);
 // Whether the panes have changes that `views` lack, so that no delta leads there.
 bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Snapshot> views);
+// Without them, a set that joins those would fail a scan for all that share it.
+bool has_dimensions(const auto& joined, std::span<const partition::Snapshot> views) {
+  return std::ranges::all_of(joined, [&](partition::TableId id) {
+    return std::ranges::all_of(views, [&](const auto& view) { return view.dimensions.find(id) != nullptr; });
+  });
+}
 // As ChangesFound::moved.
 TimeRanges moved_after(uint32_t restated, std::span<const partition::Snapshot> views);
-DimensionStamp stamp_of(const PaneSet& set, TimeRange range, std::span<const partition::Snapshot> views);
+DimensionStamp stamp_of(const std::set<partition::TableId>& joined, TimeRange range,
+                        std::span<const partition::Snapshot> views);
 // Sets ChangesFound::last and `seal`. They also bound what a former merger may have given out, so they come
 // from the newest snapshots even if the panes do not.
 void note_latest(std::span<const partition::Snapshot> views, std::span<PanesFound> sets);

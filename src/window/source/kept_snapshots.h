@@ -1,5 +1,6 @@
-// The snapshots from which a leader has lately sealed panes. The mergers may come back for the
-// cells that removed records have spoilt, and must get them from the same state of the partitions.
+// The snapshots from which a leader has lately answered the mergers. They may come back for the same state of
+// the partitions, to read the cells that removed records have spoilt, or to make their sealed panes join the
+// same rows as their open ones.
 #pragma once
 
 #include "window/source/protocol.h"

@@ -1,5 +1,7 @@
 #include "window/source/local_panes.h"
 
+#include <xxhash.h>
+
 #include <numeric>
 
 #include "lsm/hidden_rows.h"
@@ -96,6 +98,24 @@ Positions LocalPanes::dimension_changes_in(std::span<const partition::Snapshot> 
   if (set_->dimensions.empty()) return last;
   for (const partition::PartitionId id : partitions_) last[id] = view_of(views, id).last_dimension_change({});
   return last;
+}
+
+// Earlier corrections are left out, since no window that has any of these panes can count them.
+uint64_t LocalPanes::corrections_in(std::span<const partition::Snapshot> views) const {
+  uint64_t digest = 0;
+  std::optional<TimeRange> times;
+  for (const partition::PartitionId id : partitions_) {
+    const partition::Snapshot& view = view_of(views, id);
+    const auto last_within = [&](TimeRange some) {
+      return std::max(view.records.last_tombstone(some),
+                      set_->dimensions.empty() ? 0 : view.last_dimension_change(some));
+    };
+    if (last_within({}) == 0) continue;
+    if (!times) times = TimeRange{.begin = begin_ == kBeginningOfTime ? begin_ : set_->needed_from(begin_)};
+    if (const uint64_t last = last_within(*times); last > 0)
+      digest += XXH3_64bits_withSeed(&last, sizeof last, id);
+  }
+  return digest;
 }
 
 bool LocalPanes::joins_as(std::span<const partition::Snapshot> views, TimeRange range) const {
@@ -206,8 +226,9 @@ LocalPanes::Update LocalPanes::plan_seal(TimeRange range, std::span<const partit
                 .sealed_through = range.end,
                 .known_until = std::max(known_until_, range.end),
                 .positions = positions_,
-                .dimension_changes = dimension_changes_in(views)};
-  for (const partition::PartitionId id : partitions_) update.sealed_at[id] = position_of(view_of(views, id));
+                .dimension_changes = dimension_changes_in(views),
+                .corrections = corrections_in(views)};
+  for (const partition::PartitionId id : partitions_) update.read_at[id] = position_of(view_of(views, id));
   std::vector<TimeRange> fine;
   if (priority != Priority::kScan) fine.push_back({range.end - kFineSealSpan, range.end + kLivePaneMax});
   plan_known(update, {sealed_through_, std::min(known_until_, range.end)}, views, fine);
@@ -220,8 +241,12 @@ LocalPanes::Update LocalPanes::plan_refresh(Refresh kind, std::span<const partit
   Update update{.emptied_through = kEndOfTime,
                 .sealed_through = sealed_through_,
                 .known_until = kind == Refresh::kAnswer ? kEndOfTime : known_until_,
-                .dimension_changes = dimension_changes_in(views)};
-  for (const partition::PartitionId id : partitions_) update.positions[id] = view_of(views, id).position;
+                .dimension_changes = dimension_changes_in(views),
+                .corrections = corrections_in(views)};
+  for (const partition::PartitionId id : partitions_) {
+    update.positions[id] = view_of(views, id).position;
+    if (!set_->dimensions.empty()) update.read_at[id] = position_of(view_of(views, id));
+  }
   const std::vector<TimeRange> fine = {{sealed_through_, sealed_through_ + kFineSpan},
                                        {event_time - kFineSpan, event_time + kFineSpan}};
   plan_known(update, {sealed_through_, known_until_}, views, fine);
@@ -263,10 +288,14 @@ bool LocalPanes::finish(Update update) {
     has_replaced_ = !is_empty(update.replaced);
     contents_ = std::move(update.contents);
     dimension_changes_ = update.dimension_changes;
+    refreshed_at_ = update.read_at;
+    corrections_ = update.corrections;
     refreshes_to_keep_contents_ = std::max(refreshes_to_keep_contents_ - 1, 0);
   }
   if (update.finds_changes) refreshes_to_keep_contents_ = kWaryRefreshes;
   if (!is_empty(update.replaced)) {
+    // Only the sealed parts then have the latest corrections, so they agree with neither state.
+    if (update.is_seal) corrections_ += update.corrections;
     erase_parts(update.replaced);
     ++series_;
   }
@@ -285,10 +314,10 @@ bool LocalPanes::finish(Update update) {
     emptied_through_ = update.emptied_through;
   }
   if (update.sealed_through > sealed_through_) {
-    if (seals_.empty() || seals_.back().positions != update.sealed_at ||
+    if (seals_.empty() || seals_.back().positions != update.read_at ||
         seals_.back().dimension_changes != update.dimension_changes ||
         seals_.back().range.end != sealed_through_)
-      seals_.push_back({{.begin = sealed_through_}, std::move(update.sealed_at), update.dimension_changes});
+      seals_.push_back({{.begin = sealed_through_}, std::move(update.read_at), update.dimension_changes});
     seals_.back().range.end = update.sealed_through;
   }
   sealed_through_ = std::max(sealed_through_, update.sealed_through);
@@ -307,7 +336,8 @@ PanesFound LocalPanes::answer(const PanesWanted& wanted, uint32_t shard) const {
     if (wanted.range.contains(part.range().begin) && (!is_honoured || part.number > receipt->parts))
       found.panes.push_back(part.pane[shard]);
   }
-  if (wanted.range.end == kEndOfTime) found.receipts.push_back({partitions_.front(), series_, parts_made_});
+  if (wanted.range.end == kEndOfTime)
+    found.receipts.push_back({partitions_.front(), series_, parts_made_, {}, corrections_});
   return found;
 }
 
@@ -333,6 +363,8 @@ void LocalPanes::unite_with(const LocalPanes& other, uint64_t series) {
   for (const Part& part : other.parts_) add_parts({part.pane});
   seals_.insert(seals_.end(), other.seals_.begin(), other.seals_.end());
   dimension_changes_.insert(other.dimension_changes_.begin(), other.dimension_changes_.end());
+  refreshed_at_.insert(other.refreshed_at_.begin(), other.refreshed_at_.end());
+  corrections_ += other.corrections_;
   begin_ = std::max(begin_, other.begin_);
   series_ = series;
   forget_snapshots();

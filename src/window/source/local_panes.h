@@ -46,8 +46,9 @@ class LocalPanes {
     Timestamp sealed_through;
     Timestamp known_until;
     Positions positions;
-    ChangePositions sealed_at;
+    ChangePositions read_at;  // A refresh has these only if the set joins.
     Positions dimension_changes;
+    uint64_t corrections = 0;
   };
 
   enum class Refresh : uint8_t {
@@ -75,6 +76,8 @@ class LocalPanes {
   bool has_parts_of(std::span<const partition::Snapshot> views) const;
   // Whether its parts of `range` were all read under the dimensions of these views.
   bool joins_as(std::span<const partition::Snapshot> views, TimeRange range) const;
+  // Where the partitions were when its open parts were last read, if the set joins.
+  const ChangePositions& refreshed_at() const { return refreshed_at_; }
   // Whether it would have to replace open panes, as it did the last time. A fill is then not worth that,
   // since the next answer is likely to need it too.
   bool keeps_changing(std::span<const partition::Snapshot> views) const;
@@ -118,6 +121,7 @@ class LocalPanes {
   std::optional<Timestamp> part_across(Timestamp time) const;
   bool is_cut_at(Timestamp time) const;
   Positions dimension_changes_in(std::span<const partition::Snapshot> views) const;
+  uint64_t corrections_in(std::span<const partition::Snapshot> views) const;
   using Test = std::function<bool(const partition::Snapshot& view, uint64_t position, TimeRange time)>;
   TimeRange failing_within(TimeRange range, std::span<const partition::Snapshot> views,
                            const Test& test) const;
@@ -139,6 +143,8 @@ class LocalPanes {
   Timestamp known_until_;
   Positions positions_;
   Positions dimension_changes_;  // As in SealedAt, for the open parts.
+  ChangePositions refreshed_at_;
+  uint64_t corrections_ = 0;     // As in Receipt.
   std::vector<SealedAt> seals_;  // From begin_ to sealed_through_, for each partition.
   // Only while knows_all(). What it has before sealed_through_ is counted already.
   std::shared_ptr<Filler> filler_;

@@ -15,6 +15,10 @@ struct Receipt {
   partition::PartitionId partition;  // The first of those whose records they hold.
   uint64_t series;
   uint64_t parts;
+  Since<8> since_8;
+  // A digest of where each partition last corrected or rejoined those records. Unlike `series`, it is the
+  // same whichever leader or cache entry has read them.
+  std::optional<uint64_t> corrections;
 };
 
 // How far sealed panes have taken in one partition's changes. It means the same on every replica.
@@ -40,18 +44,25 @@ struct HeldPanes {
   TimeRanges stale;  // Parts of `range` that are to be read again whole.
 };
 
-// Tells whether the panes of two pulls join one state of each partition's dimensions.
-// It is all zeros for a set that joins none.
+// Tells whether the panes of two pulls join one state of each partition's dimensions, and whether all the
+// partitions joined one version of each small dimension. It is all zeros for a set that joins none.
 struct DimensionStamp {
+  static constexpr uint64_t kSeveralVersions = 1;
+
   // Adds that of other partitions.
   void add(const DimensionStamp& other) {
     before_begin += other.before_begin;
     before_end += other.before_end;
     any_time += other.any_time;
     is_mixed |= other.is_mixed;
+    if (other.versions != 0)
+      versions = versions == 0 || versions == other.versions ? other.versions : kSeveralVersions;
   }
   // Of ranges that touch. If so, the earlier panes would have been the same in the snapshot of these.
-  bool continues(const DimensionStamp& earlier) const { return before_begin == earlier.before_end; }
+  bool continues(const DimensionStamp& earlier) const {
+    return before_begin == earlier.before_end || any_time == earlier.any_time;
+  }
+  bool has_several_versions() const { return versions == kSeveralVersions; }
 
   // Digests of the last changes that reached the times before the range's beginning, those before its end,
   // and any.
@@ -59,6 +70,16 @@ struct DimensionStamp {
   uint64_t before_end = 0;
   uint64_t any_time = 0;
   bool is_mixed = false;  // With a refresh: some of its panes were read under another state.
+  Since<8> since_8;
+  // A digest of the small dimensions' rows before the range's end, if every partition has the same.
+  uint64_t versions = 0;
+};
+
+// A version of a small dimension, which all leaders are to join whichever their partitions have logged.
+struct NamedVersion {
+  partition::TableId dimension;
+  uint64_t digest;  // Of all its rows.
+  Address holder;   // A leader that has pinned it for the same read.
 };
 
 struct ChangesFound {
@@ -164,8 +185,12 @@ struct PullTerms {
   Since<7> since_7;
   // If it is confirmed, leaders wait a moment for the other shards' pulls, and answer all from one snapshot.
   bool together = false;
-  // With kOnce and one set, unless zero: see SlicedReads. `as_of` has the positions of its first answer.
+  // With kOnce, unless it is zero: the id of a PinnedRead. `as_of` then has the positions that were pinned.
   uint64_t sliced_read = 0;
+  Since<8> since_8;
+  std::vector<NamedVersion> versions;  // With that.
+  // With kSeal: those of a recent refresh. Leaders that still have its snapshots answer from them.
+  std::optional<ChangePositions> refreshed_at;
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.
@@ -197,6 +222,20 @@ struct GatherPanes {
   Duration patience;
 };
 
+// What some partitions join.
+struct JoinedState {
+  // Adds that of other partitions. Any leader's versions will do, since each has all that was acknowledged.
+  void add(JoinedState other) {
+    stamp.add(other.stamp);
+    positions.merge(other.positions);
+    if (versions.empty()) versions = std::move(other.versions);
+  }
+
+  DimensionStamp stamp;
+  ChangePositions positions;
+  std::vector<NamedVersion> versions;
+};
+
 struct SurveyRecords {
   static constexpr std::string_view kName = "window.survey";
 
@@ -207,6 +246,8 @@ struct SurveyRecords {
     Timestamp seal = kEndOfTime;          // The least that these partitions have logged.
     uint32_t restated = 0;                // The last restatement that any of them has logged.
     std::vector<partition::Change> changes;
+    Since<8> since_8;
+    std::optional<JoinedState> joined;  // If the level names any dimensions.
   };
 
   partition::TableId table;
@@ -215,6 +256,18 @@ struct SurveyRecords {
   partition::ReadLevel level;
   // Asks for the changes of any time that came after this restatement, the pending ones too.
   uint32_t changes_after = UINT32_MAX;
+  Since<8> since_8;
+  uint64_t pinned_read = 0;  // Unless it is zero, leaders pin their snapshots for that read.
+  bool only_renews = false;  // They keep those that they have pinned for longer, and pin no others.
+};
+
+// The rows of a version that the node has pinned, as an encoded Batch. Nothing if it no longer has them.
+struct FetchPinnedVersion {
+  static constexpr std::string_view kName = "window.fetch_pinned_version";
+  using Reply = std::optional<Bytes>;
+
+  uint64_t pinned_read;
+  NamedVersion version;
 };
 
 // The same from a gatherer.

@@ -1,6 +1,7 @@
 #include "window/source/server.h"
 
 #include "partition/host/disk_watch.h"
+#include "partition/table/small_dimension.h"
 #include "window/source/pull.h"
 #include "window/source/survey.h"
 
@@ -25,6 +26,19 @@ Result<PaneCache::Known> compiled(const Bytes& def) {
   } catch (const Error& error) {
     return std::unexpected(error);
   }
+}
+
+JoinedState joined_by(const SurveyRecords& request, std::span<const partition::Snapshot> views,
+                      const Address& self) {
+  const std::set joined(request.level.dimensions.begin(), request.level.dimensions.end());
+  JoinedState state{stamp_of(joined, request.range, views)};
+  if (request.pinned_read == 0 || views.empty()) return state;
+  state.positions = positions_of(views);
+  for (const partition::TableId id : joined) {
+    if (const auto small = partition::find_small(views.front().dimensions, id))
+      state.versions.push_back({id, small->digest_before(kEndOfTime), self});
+  }
+  return state;
 }
 
 }  // namespace
@@ -119,10 +133,12 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
                                       answer_with(std::move(request.pull), find));
 }
 
-Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
+Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) {
   partition::Views views =
       co_await context_.partitions.read(request.table, request.partitions, request.level);
   SurveyRecords::Reply reply{std::move(views.redirected)};
+  if (request.pinned_read != 0) cache_.pinned().pin(request, views.served);
+  if (!request.level.dimensions.empty()) reply.joined = joined_by(request, views.served, context_.rpc.self());
   for (const partition::Snapshot& view : views.served) {
     reply.cutoff = std::max(reply.cutoff, view.header.cutoff);
     reply.seal = std::min(reply.seal, view.header.seal);
@@ -141,7 +157,8 @@ Task<GatherSurveys::Reply> PaneServer::answer(GatherSurveys request) const {
                              .cutoff = found.cutoff,
                              .seal = found.seal,
                              .restated = found.restated,
-                             .changes = found.changes};
+                             .changes = found.changes,
+                             .joined = found.joined};
   for (const partition::PartitionId id : found.missing) reply.redirects.push_back({id, {}});
   co_return reply;
 }

@@ -21,7 +21,7 @@ class PaneServer {
 
   Task<PullPanes::Reply> answer(PullPanes request);
   Task<GatherPanes::Reply> answer(GatherPanes request);
-  Task<SurveyRecords::Reply> answer(SurveyRecords request) const;
+  Task<SurveyRecords::Reply> answer(SurveyRecords request);
   Task<GatherSurveys::Reply> answer(GatherSurveys request) const;
   // Has `find` answer the request without the sets that cannot run on this node.
   Task<PullPanes::Reply> answer_with(PullPanes request, Find find);

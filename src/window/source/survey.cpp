@@ -14,7 +14,8 @@ constexpr Duration kSurveyTimeMax = 2500ms;
 constexpr size_t kChangesMax = 256;
 
 SurveyRecords narrowed(const SurveyRecords& request, std::vector<PartitionId> partitions) {
-  return {request.table, std::move(partitions), request.range, request.level, request.changes_after};
+  return {request.table,       std::move(partitions), request.range, request.level, request.changes_after, {},
+          request.pinned_read, request.only_renews};
 }
 
 Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>> call, Survey& found) {
@@ -26,6 +27,7 @@ Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>>
   found.restated = std::max(found.restated, reply->restated);
   std::ranges::copy(reply->changes, std::back_inserter(found.changes));
   partition::coalesce(found.changes, kChangesMax);
+  if (reply->joined) (found.joined ? *found.joined : found.joined.emplace()).add(std::move(*reply->joined));
   co_return std::move(reply->redirects);
 }
 

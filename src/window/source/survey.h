@@ -12,6 +12,7 @@ struct Survey {
   Timestamp seal = kEndOfTime;             // The least that a partition has logged.
   uint32_t restated = 0;                   // The last restatement that any has logged.
   std::vector<partition::Change> changes;  // See SurveyRecords::changes_after.
+  std::optional<JoinedState> joined;
 };
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);

@@ -165,6 +165,17 @@ TEST_F(Decisions, ARestatementPullsOnlyTheChangesAfterThoseHeld) {
   EXPECT_EQ(next.receipts.size(), 1);
 }
 
+TEST_F(Decisions, OpenPanesAgreeByTheirCorrectionsWhicheverCacheEntriesHadThem) {
+  add({1min, 10s}, kStart);
+  const auto digest_of = [&](std::vector<Receipt> receipts) {
+    now += 20s;
+    return answer(step().at(Lane::kRevisions), {.receipts = std::move(receipts)}).at(0).open_series;
+  };
+  const uint64_t from_two_entries = digest_of({{0, 7, 1, {}, 40}, {1, 8, 1, {}, 2}});
+  EXPECT_EQ(digest_of({{0, 9, 1, {}, 42}}), from_two_entries);
+  EXPECT_NE(digest_of({{0, 9, 1, {}, 43}}), from_two_entries);
+}
+
 TEST_F(Decisions, ARevisionClaimsAnErasureOnlyOnceTheSealedPanesHaveIt) {
   merger.set_demand(add({1min, 10s}, kStart), {.revise_at = now + 1h});
   clock.marks.restatements = {.issued = 1, .done = 1, .last_erasure = 1};
