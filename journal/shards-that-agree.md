@@ -59,7 +59,9 @@ A correction touches one pane, but a dimension's change touches many. So even on
 
 Revisions could make the same comparison and be skipped. But sealed panes follow a change only with its restatement, so a backdated change every few seconds would leave a view with no revisions at all.
 
+[A later decision](one-version-of-a-dimension.md) aligns them instead, and compares the partitions' versions of small dimensions too.
+
 ## What is not promised
 
-One change of a small dimension, like an `UPDATE` of many meters, reaches the partitions one by one. A result in between has it for some partitions' records only, and counts each record once.
+An `UPDATE` of many meters reaches the partitions one by one. A result in between has it for some partitions' records only, and counts each record once.
 Revisions of a set with over a million changed groups a round are not made in step. If it is grouped by a column that can change, constant corrections of open records can leave it with few revisions.

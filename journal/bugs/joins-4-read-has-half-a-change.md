@@ -11,5 +11,5 @@
 - **Cost.** 25 bytes for each set in an answer. A read or final that races a change takes further rounds, and a scan if backdated changes come faster than the rounds.
   With 100,000 groups, 160 MiB and 20 backdated changes a second, three pairs of runs gave median finals of 0.23 to 0.30 s instead of 0.20 to 0.22 s, and reads of recent windows of 0.42 to 0.46 s instead of 0.32 to 0.38 s. The worst final was 0.9 s, against 1.1 s before.
   Of 40 reads of all windows, one failed with `57P03` and one with `53200`. Before, none of 51 failed, but each run had at least 16,000 halved rows. A tester's worst finals on shared cores, with a kill and a pause, rose from 3.5 s to 6.0 s, in a build with other fixes too.
-- **Still open.** Revisions are not checked, and a view on a view reads its source's windows one after another. All of it stays open until an upgrade is finalized.
-- **Tests.** `ChangingPrices` in `cluster_sim/tests/small_dimensions_test.cpp`, and `views/test_reads_amid_dimension_changes.py`, whose test of revisions is expected to fail.
+- **The rest.** That left revisions, views on views, and partitions that had logged different versions of a small dimension. The stamps also collided. [Another decision](../one-version-of-a-dimension.md) ended those.
+- **Tests.** `ChangingPrices` and `OnePrice` in `cluster_sim/tests/small_dimensions_test.cpp`, `window/tests/stamp_test.cpp`, `views/test_reads_amid_dimension_changes.py`, and the simulation's `joins_one_version`.

@@ -29,6 +29,9 @@ constexpr Duration kElectionTime = 2s;
 // each round takes in.
 constexpr Duration kRestatingRestPerSet = 10ms;
 constexpr Duration kRestatingRestMax = 5s;
+// A restatement's round waits this long behind a revision of a set that joins. It would otherwise take the
+// sealed panes past the open ones, and the revision would be skipped.
+constexpr Duration kRevisionHeadStart = 500ms;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSuspension = 1min;
 // A leader may hear of a pause before this merger does, and of its end later.
@@ -477,6 +480,12 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
         {progress.set, {.begin = progress.frontier()}, progress.receipts, progress.is_unprivileged});
     pull.terms.age_max = std::min(pull.terms.age_max, progress.demand.revise_every / 4);
     if (progress.open_erasure != last_erasure(moment.clock.marks)) pull.terms.age_max = 0us;
+    if (!progress.set->dimensions.empty() && progress.demand.revise_at != Instant::max() &&
+        Cadence::has_come(progress.demand.revise_at, moment.now)) {
+      const Duration head_start = std::min(kRevisionHeadStart, progress.demand.revise_every / 2);
+      // Counted from when it was due, so that a revision which keeps failing holds up nothing.
+      progress.restates_from = std::max(progress.restates_from, progress.demand.revise_at + head_start);
+    }
     if (!progress.refreshes.begin(next_round())) continue;
     pull.terms.level.confirmed = true;
     pull.terms.age_max = 0us;

@@ -98,10 +98,10 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
     } else if (shares && reads == 0) {
       reading.views = shared_.share(request, meeting.get(), {request.terms.level, next_id, latest});
     }
-    const auto has_rejoined = [](const partition::Snapshot& view) {
-      return view.last_dimension_change({}) > 0;
+    const auto may_be_named = [](const partition::Snapshot& view) {
+      return view.header.change_count > 0 && !view.dimensions.empty();
     };
-    if (request.terms.purpose == Purpose::kRefresh && std::ranges::any_of(reading.views, has_rejoined))
+    if (request.terms.purpose == Purpose::kRefresh && std::ranges::any_of(reading.views, may_be_named))
       kept_.keep(request.terms.table, reading.views);
     std::shared_ptr<void> sealing;
     if (is_for_finals(request.terms)) {
@@ -408,27 +408,30 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
   co_return all;
 }
 
-// Open panes may have been read a moment earlier or later, as for another shard. If a dimension has changed
-// in between, the answer is stamped by the snapshots that they came from, so that the shards agree.
+// Open panes may have been read a moment earlier or later, as for another shard. The answer then names the
+// snapshots that they came from, so that all shards align their sealed panes to the same ones.
 void PaneCache::stamp_refresh(const PullTerms& terms, std::span<const Piece> pieces, TimeRange range,
                               const Reading& reading, ChangesFound& found) const {
+  const std::set<partition::TableId>& joined = pieces[0].entry->panes.set().dimensions;
+  if (joined.empty()) return;
   const auto all_join_as = [&](std::span<const partition::Snapshot> views) {
     return std::ranges::all_of(
         pieces, [&](const Piece& piece) { return piece.entry->panes.joins_as(views, piece.range); });
   };
-  if (all_join_as(reading.views)) return;
+  found.stamp.is_mixed = !all_join_as(reading.views);
+  // A reader's panes must be no older than its request.
+  if (terms.level.confirmed) return;
   ChangePositions read_at;
   for (const Piece& piece : pieces) read_at.merge(auto(piece.entry->panes.refreshed_at()));
-  std::vector<partition::Snapshot> views = reading.views;
-  // A reader's panes must be no older than its request.
-  const bool may_be_older = !terms.level.confirmed;
-  if (may_be_older && kept_.go_back(terms.table, read_at, views) && all_join_as(views) &&
-      has_dimensions(pieces[0].entry->panes.set().dimensions, views)) {
-    found.positions = positions_of(views);
-    found.stamp = stamp_of(pieces[0].entry->panes.set().dimensions, range, views);
-  } else {
-    found.stamp.is_mixed = true;
+  if (found.stamp.is_mixed) {
+    std::vector<partition::Snapshot> views = reading.views;
+    if (!kept_.go_back(terms.table, read_at, views) || !all_join_as(views) || !has_dimensions(joined, views))
+      return;
+    found.stamp = stamp_of(joined, range, views);
   }
+  found.positions.clear();
+  std::ranges::copy_if(read_at, std::inserter(found.positions, found.positions.end()),
+                       [](const auto& partition) { return partition.second.count > 0; });
 }
 
 Task<> PaneCache::add_deltas(const PullPanes& request, std::span<const Known> sets, const Reading& reading,

@@ -287,8 +287,10 @@ bool LocalPanes::finish(Update update) {
   if (!update.is_seal) {
     has_replaced_ = !is_empty(update.replaced);
     contents_ = std::move(update.contents);
+    // A fill between two shards' pulls adds no part, unless it finds a change.
+    if (update.emptied_through == kEndOfTime || dimension_changes_ != update.dimension_changes)
+      refreshed_at_ = update.read_at;
     dimension_changes_ = update.dimension_changes;
-    refreshed_at_ = update.read_at;
     corrections_ = update.corrections;
     refreshes_to_keep_contents_ = std::max(refreshes_to_keep_contents_ - 1, 0);
   }

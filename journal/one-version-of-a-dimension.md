@@ -1,0 +1,48 @@
+# A result joins one version of each dimension
+
+## The problem
+
+With one price that was updated several times a second, a view on a view sent 3 of 50 first finals with two prices, and an ordinary view on 48 partitions had two in 8 of 4,348 reads. Neither equals any recomputation ([joins-4](bugs/joins-4-read-has-half-a-change.md)). There were four ways:
+
+1. Each leader fetches a small dimension for itself, and `DimensionStamp` compared a partition only with its own past.
+2. A revision joined sealed and open panes without comparing them.
+3. A view on a view read its source's windows one after another.
+4. The stamp added up one CRC for each partition. A CRC is linear, and a small dimension's change often has the same position in every partition, so with four partitions about one change in 256 left the sum as it was. This was found only when the first three were mended and 16 of 1,189 reads were still wrong.
+
+## Telling versions apart
+
+| option | verdict |
+|---|---|
+| Number the versions, and keep a history of the times that each changed | A node sees only some versions. If a row changes and changes back between two of its copies, it vouches for a version that it never had |
+| Compare a digest of all rows | A price for tomorrow would make today's finals differ |
+| **Compare a digest of the rows whose `valid_from` is before the end of the pulled time** | Chosen. It needs no order and no history, survives losses and restores, and costs 16 bytes a row |
+
+## Getting one version
+
+| option | verdict |
+|---|---|
+| Every pull names a version, and the cache answers at it | A partition may have logged a later version for another puller, or have skipped that one. The cache would need its own state of each dimension, beside the log's |
+| Pull again until the digests agree | The chance falls with the rate of updates and the number of leaders, so reads can starve |
+| The dimension's leader publishes at most a few versions a second | That only raises the chance, and delays every read |
+| The dimension's leader pins a version for a read | No partition may ever log it. If the row then changes back, no restatement corrects the result |
+| **Compare always. After a difference, pin a snapshot on each leader, and name the versions of one of them** | Chosen. The usual path gains eight bytes. The fallback cannot be overtaken, and its version is in some partition's log |
+
+## Revisions
+
+Skipping each revision whose sealed panes lag would leave a view with none under constant changes, since those panes follow only every few seconds. A further seal round at the newest snapshot would be ahead of the open panes as often as not.
+So the merger names the refresh's snapshots, which leaders keep for 3 s anyway, and the revision waits for that round. A leader that lacks them answers from its newest, and the comparison decides.
+
+The first build also aligned after a set's first refresh. That one runs in the lane where stale stretches are read again, so it waited for itself, and held up finals for 3 s. The simulation's limit on finals found it.
+
+## Views on views
+
+The plan was for each source window to carry its stamp upward. Saved windows have none, and one that is patched over hours has no single snapshot to stamp. So the reader takes the partitions' stamp before and after it reads the source, and has the source count all changes up to the first.
+If the two differ, it reads again at a pin. It still uses saved windows then, patched from the pinned change logs, because a month of records would be far too dear under constant changes.
+
+## What it does not cover
+
+- Before an upgrade is finalized, messages have no digests and no pins, so ways 1 and 3 stay open until then.
+- A saver that reads some groups of a saved window again does not compare the colocated share with that of the other groups, unless records can move between them. Each group has one state, and the next restatement brings the others there. Computing the whole window instead would rewrite a month of every meter at each change.
+- A leader that is lost during a pinned read makes it start again.
+
+FIGURES
