@@ -60,7 +60,7 @@ def test_queries_and_views_take_the_side_that_they_name(bills: Bills) -> None:
         assert bills.cents(f"({query})") == bills.cents(f"{{t}}_{side}") == cents
         assert ("Look up" in (plan := str(bills.sql(f"EXPLAIN {query}")))) and \
             ("as of ts, closed on the right" in plan) == (side == "right")
-    [(definition,)] = bills.sql("SELECT pg_get_viewdef(oid) FROM pg_class WHERE relname = '{t}_right'")
+    [(definition,)] = bills.sql("SELECT definition FROM millrace.views WHERE view_name = '{t}_right'")
     assert "_price, ts, closed => 'right')" in definition
     assert bills.sql(f"SELECT cents FROM AS_OF({{t}}_price, '{at(60)}', closed => 'right')") == [(10,)]
     assert bills.sql("""SELECT (SELECT cents FROM AS_OF({t}_price, r.ts, closed => 'right') p

@@ -479,7 +479,11 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
     pull.sets.push_back(
         {progress.set, {.begin = progress.frontier()}, progress.receipts, progress.is_unprivileged});
     pull.terms.age_max = std::min(pull.terms.age_max, progress.demand.revise_every / 4);
-    if (progress.open_erasure != last_erasure(moment.clock.marks)) pull.terms.age_max = 0us;
+    if (progress.open_erasure != last_erasure(moment.clock.marks)) {
+      pull.terms.age_max = 0us;
+      // Leaders would otherwise read anew for each shard, and the shards' revisions would seldom agree.
+      if (shard_.count > 1) pull.terms.level.confirmed = pull.terms.together = true;
+    }
     if (!progress.set->dimensions.empty() && progress.demand.revise_at != Instant::max() &&
         Cadence::has_come(progress.demand.revise_at, moment.now)) {
       const Duration head_start = std::min(kRevisionHeadStart, progress.demand.revise_every / 2);
@@ -502,7 +506,7 @@ void PullPlanner::start_round(Lane lane, Pull pull, const Moment& moment, Effect
   if (pull.sets.empty()) return;
   last_round_ = next_round();
   pull.terms.is_apart = is_slow(pull.sets[0].set->id);
-  pull.terms.together = moment.now < together_until_;
+  pull.terms.together |= moment.now < together_until_;
   lane_of(effects.rounds.emplace_back(last_round_, lane, moment.now, std::move(pull),
                                       last_erasure(moment.clock.marks)))
       .is_busy = true;
