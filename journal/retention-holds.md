@@ -16,3 +16,5 @@ A suspended view holds nothing, since it may never get further.
 
 **Views that 0.2.0 dropped.** The plan was to turn their size into a longer retention at the upgrade. But the size is in the clock's record, which the catalog's conversion cannot read, and the clock would have to hold the records until the catalog had changed.
 So the decoder moves the size to a field of its own, which lasts until the retention changes. Both commands that served it are gone, and a restore does lengthen the retention.
+
+These rules are now rows of [one table of holds](table-of-holds.md).

@@ -10,8 +10,9 @@
 - **Cost.** A published table keeps its records for one window longer. While changes of its oldest records come faster than they are sent, it keeps them for all of `hold_retention`. That bounds both.
   An erasure in a published table writes to its clock. A dimension's change that reaches back past the retention waits for that clock and the partitions, or a few seconds if they are down.
 - **Test.** `publications/test_expiring_windows.py` and `PublishedCutoffTest`. The simulation no longer excuses it.
-- **Still open.** If the window was already past the retention at the change, and the hold runs out too, as `hold_retention = '0'` does at once, the publication skips the change and does not stop.
-  Stopping was rejected for now: a steady stream of erasures would then stop a healthy publication for good. `test_a_publication_stops_if_it_cannot_send_such_a_change` is expected to fail.
+- **What that left.** If the window was already past the retention at the change, and the hold ran out too, the publication skipped the change and did not stop.
+- **The whole fix.** The cutoff no longer waits for publications. It hides the windows, and their records stay on disk until the changes from before then are sent. A publication whose hold expires first is stopped. See [the table of holds](../table-of-holds.md).
+  `test_a_publication_stops_if_it_cannot_send_such_a_change` and `PublishedCutoffTest` cover it.
 
 ## An attempt to stop the publication
 
@@ -26,4 +27,4 @@ A model, testing it, stopped healthy publications for good in two ways, so it wa
 | A change of a joined dimension every 3 s, with the default hold | Never down, but it answers in 2 s | Stopped |
 
 The wrong guess was that the hold is there for an outage. Steady changes of the oldest records use it up beforehand ([sim-10c](sim-10c-changes-hold-a-published-table.md)), so that must be mended first.
-A dimension's changes cannot be made to wait, since they are saved before the clock hears of them. What is left to try is to hide due windows from reads, send their last changes, and only then delete them. That needs a second cutoff in every reader.
+A dimension's changes cannot be made to wait, since they are saved before the clock hears of them. What was left was to hide due windows from reads, send their last changes, and only then delete them. The guess that this needs a second cutoff in every reader was wrong: one reader needs it.

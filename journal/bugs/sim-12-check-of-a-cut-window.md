@@ -7,3 +7,4 @@
 - **Fix.** A window of a view without a roll-up is not owed a record or a correction, if the clock had been seen to cut that window before it was sent. A change that came first is owed as before, however soon the cutoff followed.
   The first attempt went by a change's first try. In seed 100325 that one was `expired`, and a replay was saved after the lengthening. So it goes by the try whose outcome says that it saved the change.
 - **Test.** Both seeds pass with the new check and the same schedules.
+- **The check was right after all.** The record had been acknowledged, and the destination never heard of it. That is [stress-6](stress-6-record-in-a-cut-published-window.md). The table now refuses such a record, and the excuse is gone from the check.

@@ -187,9 +187,8 @@ void Ledger::on_outcome(const Row& row, Outcome outcome, Moment sent_at) {
     require(false, "version {} of {} got the outcome {}, after version {}", row.version, show(row.key),
             name_of(outcome), known_state(row.key, sent_at).version);
   }
-  const bool has_saved = outcome == Outcome::kSaved || outcome == Outcome::kCorrected;
-  if (has_saved && change.known_at == kNever) change.saving_try_sent_at = sent_at;
-  if (has_saved || outcome == Outcome::kDuplicate) note_known(row.key, change);
+  if (outcome == Outcome::kSaved || outcome == Outcome::kCorrected || outcome == Outcome::kDuplicate)
+    note_known(row.key, change);
   change.was_late |= outcome == Outcome::kLate;
 }
 

@@ -40,8 +40,7 @@ class Ledger {
     int32_t value = 0;
     bool may_be_late = true;
     bool was_late = false;
-    int tries = 1;              // Less those that surely changed nothing.
-    Moment saving_try_sent_at;  // If its outcome has said that it was the one.
+    int tries = 1;  // Less those that surely changed nothing.
   };
 
   using History = std::vector<Change>;  // By state.

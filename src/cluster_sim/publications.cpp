@@ -47,10 +47,12 @@ Publications::Publications(Stage& stage)
 }
 
 std::vector<std::string> Publications::create_statements() const {
+  // A destination that is well needs no hold, however many changes reach the oldest records.
+  const std::string_view hold = has_faults_ ? "1 hour" : "0";
   const auto create = [&](std::string_view connector, std::string_view options) {
     return fmt::format(
-        "CREATE PUBLICATION to_{0} FOR TABLE {1} WITH (connector = '{0}', {2}, hold_retention = '1 hour')",
-        connector, view_.name, options);
+        "CREATE PUBLICATION to_{0} FOR TABLE {1} WITH (connector = '{0}', {2}, hold_retention = '{3}')",
+        connector, view_.name, options, hold);
   };
   // Otherwise the mode follows the topic.
   const bool states_mode = is_log_ && stage_.nodes.destinations.is_compacted;

@@ -71,18 +71,15 @@ class Reckoning {
     if (const auto has = version_.find(&change); has != version_.end())
       return has->second ? Counts::kYes : Counts::kNo;
     if (!model_.scenario().retention) return counts(change);
-    if (time < model_.gone_before(change.sent_at)) return Counts::kNo;
+    // A window that is read for an earlier change has the later ones too, while its records are on disk.
+    const bool reads_kept_records = rollup_ == nullptr && !view_.is_ad_hoc;
+    if (time <
+        (reads_kept_records ? model_.off_disk_before(change.sent_at) : model_.gone_before(change.sent_at)))
+      return Counts::kNo;
     const bool is_on_rollup = rollup_ != nullptr && rollup_ != &view_;
     const Timestamp needed_from = is_on_rollup ? rollup_->start_of(rollup_->end_after(time)) : start_;
     const bool follows = needed_from >= model_.kept_from(std::min(change.promised_at, sighting_.seen_at));
     return std::min(counts(change), follows ? Counts::kYes : Counts::kPerhaps);
-  }
-
-  // A lengthened retention takes records for a window that has lost others. Nothing can restate that one.
-  Counts counts_row(const Ledger::Change& change) const {
-    const Timestamp gone_before = model_.gone_before(std::max(change.sent_at, change.saving_try_sent_at));
-    const bool was_cut = rollup_ == nullptr && !view_.is_ad_hoc && start_ < gone_before;
-    return std::min(counts(change), was_cut ? Counts::kPerhaps : Counts::kYes);
   }
 
   Counts counts_erasure(const Erasure& erasure, Timestamp time) const {
@@ -109,8 +106,8 @@ class Reckoning {
   }
 
   Choice loads_of(const Key& key, const Ledger::History& history) const {
-    const Choice stored = values_of(model_.readings, key, history,
-                                    [&](const Ledger::Change& change) { return counts_row(change); });
+    const Choice stored =
+        values_of(model_.readings, key, history, [&](const Timing& change) { return counts(change); });
     Choice loads{.may_lack = stored.may_lack};
     for (const int32_t load : stored.values) {
       loads.may_lack |= load < view_.load_min;

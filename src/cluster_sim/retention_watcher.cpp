@@ -24,7 +24,9 @@ Task<> RetentionWatcher::run() {
         spdlog::debug("retention has come to {}", show(marks.cutoff));
         ++stage_.counters["cutoffs_seen"];
       }
-      stage_.check([&] { model.note_retention(asked_at, marks.cutoff, marks.retained_from()); });
+      if (!marks.kept.empty()) ++stage_.counters["records_kept_for_changes"];
+      stage_.check(
+          [&] { model.note_retention(asked_at, marks.kept_from(), marks.cutoff, marks.retained_from()); });
     } catch (const Error& error) {
       stage_.judge_error("reading the clock", error, asked_at.elapsed);
     }

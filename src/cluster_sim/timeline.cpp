@@ -46,12 +46,17 @@ std::pair<Duration, Duration> Timeline::lateness_since(Moment since) const {
   return range;
 }
 
-void Timeline::note_retention(Moment asked_at, Timestamp cutoff, Timestamp retained_from) {
+void Timeline::note_retention(Moment asked_at, Timestamp off_disk_before, Timestamp cutoff,
+                              Timestamp retained_from) {
+  require(off_disk_before <= cutoff, "records before {} are deleted, and reads show those from {} on",
+          show(off_disk_before), show(cutoff));
+  require(off_disk_before >= this->off_disk_before(asked_at), "deleting has gone back to {}",
+          show(off_disk_before));
   require(cutoff <= kept_from(), "retention has come to {}, and only records before {} are due", show(cutoff),
           show(kept_from()));
   require(cutoff >= gone_before(asked_at), "retention has gone back to {}", show(cutoff));
   if (!cutoffs_.empty()) retained_from = std::max(retained_from, cutoffs_.back().kept_from);
-  cutoffs_.push_back({asked_at, now(), cutoff, std::min(retained_from, kept_from())});
+  cutoffs_.push_back({asked_at, now(), off_disk_before, cutoff, std::min(retained_from, kept_from())});
 }
 
 Timestamp Timeline::kept_from(Moment at) const {
@@ -65,6 +70,11 @@ Timestamp Timeline::gone_before(Moment at) const {
   return next == cutoffs_.begin() ? kBeginningOfTime : std::prev(next)->gone_before;
 }
 
+Timestamp Timeline::off_disk_before(Moment at) const {
+  const auto next = std::ranges::upper_bound(cutoffs_, at, {}, &Cutoff::answered_at);
+  return next == cutoffs_.begin() ? kBeginningOfTime : std::prev(next)->off_disk_before;
+}
+
 Erasure& Timeline::begin_erasure(int32_t meter, Timestamp before) {
   return erasures_.emplace_back(Timing{now()}, meter, before);
 }
@@ -73,6 +83,7 @@ void Timeline::rewind_retention(Moment earliest, Moment latest) {
   const Timestamp gone = gone_before(earliest);
   const Timestamp kept = kept_from(latest);
   for (Cutoff& cutoff : cutoffs_) {
+    cutoff.off_disk_before = std::min(cutoff.off_disk_before, gone);
     cutoff.gone_before = std::min(cutoff.gone_before, gone);
     cutoff.kept_from = std::min(cutoff.kept_from, kept);
   }

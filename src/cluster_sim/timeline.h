@@ -71,11 +71,13 @@ class Timeline {
   std::pair<Duration, Duration> lateness_since(Moment since) const;
 
   // The table's clock has given these, when it was asked at that moment. Throws if they are ahead of time.
-  void note_retention(Moment asked_at, Timestamp cutoff, Timestamp retained_from);
+  void note_retention(Moment asked_at, Timestamp off_disk_before, Timestamp cutoff, Timestamp retained_from);
   // By that moment, retention cannot have touched records from here on.
   Timestamp kept_from(Moment at = kNever) const;
-  // By that moment, it had deleted the records before this.
+  // By that moment, it had taken the records before this out of reads.
   Timestamp gone_before(Moment at) const;
+  // By that moment, it had deleted the records before this, and no longer kept them for unsent changes.
+  Timestamp off_disk_before(Moment at) const;
 
   Erasure& begin_erasure(int32_t meter, Timestamp before);
   const std::deque<Erasure>& erasures() const { return erasures_; }
@@ -93,6 +95,7 @@ class Timeline {
   struct Cutoff {
     Moment asked_at;
     Moment answered_at;
+    Timestamp off_disk_before;
     Timestamp gone_before;
     Timestamp kept_from;
   };

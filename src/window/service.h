@@ -81,6 +81,8 @@ class Reading {
   virtual bool has_ready() const = 0;
   // Under allow_incomplete, what has been left out so far.
   virtual std::optional<Error> warning() const = 0;
+  // Once next() has returned, what warning_of_cut_window() says of the view.
+  virtual std::string cut_window_warning() const = 0;
 };
 
 // A row of millrace.views.

@@ -99,14 +99,13 @@ class Actor:
             self.pause(statement)
         return rows
 
-    def save(self, table: str, body: str, query: str = "") -> None:
-        """Until every row has its outcome."""
+    def save(self, table: str, body: str, query: str = "") -> dict[str, Any]:
+        """Until every row has its outcome. Returns the reply."""
         path = f"/v1/tables/{table}/records{query}"
         while True:
             start, node = time.time(), self.any_node()
             try:
-                succeeded(*self.run.client.post(node, path, body, 15))
-                return
+                return succeeded(*self.run.client.post(node, path, body, 15))
             except Failed as error:
                 self.note_refusal(start, node, f"POST {path}", error)
             self.pause(path)

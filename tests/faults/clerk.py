@@ -12,7 +12,7 @@ from dataclasses import replace
 from itertools import count
 
 from .actor import Actor, Run, now_ms
-from .client import time_of, time_text
+from .client import Failed, time_of, time_text
 from .grid import CREATE_GRID, DAY_MS, ERASED_FROM, HOUR_MS, TABLES, VIEWS, Grid, Windows
 from .history import GridRead, GridWindow
 
@@ -125,12 +125,18 @@ class Clerk(Inspector):
     def write(self, table: str, rows: list[Row], is_replayed: bool = True) -> None:
         """Later rows have higher versions, and all are sent in any order."""
         lines = [f"{key},{time_text(ts)},{value},{next(self.versions)}\n" for key, ts, value in rows]
-        body = "".join(["id,ts,value,version\n", *self.random.sample(lines, len(lines))])
-        self.save(table, body)
+        order = self.random.sample(range(len(rows)), len(rows))
+        body = "".join(["id,ts,value,version\n", *(lines[place] for place in order)])
+        expired = [(number, "expired") for number, place in enumerate(order, 1)
+                   if self.is_cut(table, rows[place][1])]
+        reply = self.save(table, body, "?on_error=aside" if expired else "")
+        if expired:
+            self.expect(body, expired, [(row["row"], row["reason"]) for row in reply["aside"]])
         if is_replayed:
             self.sent.append((table, body))
-        for row in rows:
-            self.grid.put(table, *row)
+        for key, ts, value in rows:
+            if not self.is_cut(table, ts):
+                self.grid.put(table, key, ts, value)
 
     def value(self) -> int:
         return self.random.randrange(VALUES)
@@ -146,16 +152,45 @@ class Clerk(Inspector):
 
     def stored(self, table: str, key: int) -> list[int]:
         """The times of one of the key's rows, or of a few in a row."""
-        since = self.grid.expiring_before
-        if table == "metered":   # A record in an hour that retention has cut cannot be changed.
-            since = max(since, self.first_whole_hour())
-        times = sorted(ts for ts in self.grid.tables[table][key] if since <= ts < self.now + DAY_MS)
-        return times[self.random.randrange(len(times) or 1):][:self.random.choice([1, 1, 5])]
+        times = sorted(ts for ts in self.grid.tables[table][key]
+                       if self.grid.expiring_before <= ts < self.now + DAY_MS)
+        first = self.random.randrange(len(times) or 1)
+        if times and self.is_cut(table, times[0]) and self.random.random() < 0.5:
+            first = 0
+        return times[first:][:self.random.choice([1, 1, 5])]
 
-    def edit(self, statement: str, key: int, times: list[int]) -> None:
+    def is_cut(self, table: str, ts: int) -> bool:
+        """Whether retention has cut into the hour of a record, which can then neither come nor change."""
+        return table == "metered" and ts < self.first_whole_hour()
+
+    def expect(self, request: str, wanted: Iterable[object], got: Iterable[object]) -> None:
+        lacked, extra = Counter(wanted), Counter(got)
+        self.run.recorder.add(GridRead(time.time(), request, "cut_hour", self.grid.retained_from,
+                                       list(lacked - extra), list(extra - lacked)))
+
+    def edit(self, statement: str, table: str, key: int, times: list[int]) -> list[int]:
+        """Returns the times that it has changed. If one of them is in the cut hour, it must change none."""
         version = next(self.versions)
-        self.insist(f"""{statement.format(version)} WHERE id = {key} AND version < {version}
-                        AND ts BETWEEN '{time_text(times[0])}' AND '{time_text(times[-1])}'""")
+        statement = f"""{statement.format(version)} WHERE id = {key} AND version < {version}
+                        AND ts BETWEEN '{time_text(times[0])}' AND '{time_text(times[-1])}'"""
+        if not self.is_cut(table, times[0]):
+            self.insist(statement)
+            return times
+        self.expect(statement, ["55000"], [self.outcome_of(statement)])
+        return []
+
+    def outcome_of(self, statement: str) -> str:
+        """Repeats it until it succeeds, or is refused for the time of its records."""
+        while True:
+            start, node = time.time(), self.any_node()
+            try:
+                self.run.client.sql(node, statement)
+                return "done"
+            except Failed as error:
+                if "'55000'" in str(error):
+                    return "55000"
+                self.note_refusal(start, node, statement, error)
+            self.pause(statement)
 
     def install(self, meter: int) -> None:
         """It gets rows ahead of the clock too. An erasure takes those, but would not refuse their replay."""
@@ -189,7 +224,11 @@ class Clerk(Inspector):
 
     def add_late_record(self) -> bool:
         meter = self.random.choice(self.meters)
-        self.write("metered", [(meter, self.past(self.first_whole_hour()), self.value())])
+        rows = [(meter, self.past(self.first_whole_hour()), self.value())]
+        last_cut = self.first_whole_hour() - 1
+        if last_cut >= max(self.grid.retained_from, self.grid.erased_before[meter]):
+            rows.append((meter, last_cut, self.value()))
+        self.write("metered", rows)
         return True
 
     def send_versions(self) -> bool:
@@ -200,9 +239,9 @@ class Clerk(Inspector):
     def update(self) -> bool:
         meter = self.random.choice(self.meters)
         if times := self.stored("metered", meter):
-            self.edit("UPDATE metered SET value = value + 7, version = {}", meter, times)
-        for ts in times:
-            self.grid.tables["metered"][meter][ts] += 7
+            statement = "UPDATE metered SET value = value + 7, version = {}"
+            for ts in self.edit(statement, "metered", meter, times):
+                self.grid.tables["metered"][meter][ts] += 7
         return bool(times)
 
     def delete(self) -> bool:
@@ -210,9 +249,8 @@ class Clerk(Inspector):
 
     def delete_from(self, table: str, key: int) -> bool:
         if times := self.stored(table, key):
-            self.edit(f"DELETE FROM {table}", key, times)
-        for ts in times:
-            self.grid.delete(table, key, ts)
+            for ts in self.edit(f"DELETE FROM {table}", table, key, times):
+                self.grid.delete(table, key, ts)
         return bool(times)
 
     def replay(self) -> bool:

@@ -1,10 +1,12 @@
 """What holds a table's retention back, and what lets it go."""
 
+from datetime import timedelta
+
 import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import StrictMeters, at, reading
+from harness.meters import START, StrictMeters, at, reading
 
 
 def test_only_present_views_hold_retention(cluster: Cluster) -> None:
@@ -24,6 +26,35 @@ def test_only_present_views_hold_retention(cluster: Cluster) -> None:
         meters.create_view(meters.table, "TUMBLE({table}, ts, INTERVAL '365 days')")
     eventually(lambda: meters.count() == 0)
     eventually(lambda: node.sql(held_by) == [(None,)])
+
+
+@pytest.mark.parametrize("options", ["", "WITH (retention = '10 years')"])
+def test_a_view_whose_current_window_is_cut_warns_and_holds_nothing_for_it(
+        cluster: Cluster, options: str) -> None:
+    node = cluster[0]
+    meters = StrictMeters(node, view=False)
+    # One window runs from a day ago until tomorrow.
+    first_whole = START + timedelta(days=1)
+    windows = f"TUMBLE({{table}}, ts, '2 days', INTERVAL '{int(first_whole.timestamp()) % 172_800} seconds')"
+    meters.save(reading(1, 1), reading(1, 2000))
+    node.sql(f"ALTER TABLE {meters.table} SET (retention = '50 minutes')")
+    eventually(lambda: meters.count() == 1)
+
+    warnings: list[str] = []
+    with node.connect() as connection:
+        connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary or ""))
+        connection.execute(f"CREATE MATERIALIZED VIEW long {options} AS {meters.select(windows)}")
+        assert connection.execute("SELECT * FROM long").fetchall() == []
+        connection.execute("""CREATE MATERIALIZED VIEW short AS
+                              """ + meters.select("TUMBLE({table}, ts, '1 second')"))
+        connection.execute("SELECT * FROM short")
+    assert len(warnings) == 2
+    for warning in warnings:
+        assert '"long" cannot show' in warning and f"first whole window is from {at(86_400)}" in warning
+
+    meters.save(reading(2, 3000), feed="f", progress=at(3100))
+    node.sql(f"ALTER TABLE {meters.table} SET (retention = '20 minutes')")
+    eventually(lambda: node.sql(f"SELECT meter FROM {meters.table}") == [(2,)], 120)
 
 
 def test_a_longer_retention_takes_older_records_but_none_that_it_may_have_deleted(cluster: Cluster) -> None:

@@ -1,16 +1,21 @@
 """A change reaches windows that retention takes before the destination has heard of it."""
 
 import itertools
+from collections.abc import Callable
+from datetime import datetime, timezone
 
+import psycopg
 import pytest
 
-from harness.cluster import Cluster, eventually
+from harness.cluster import PROGRAM, Cluster, eventually
 from harness.known import known_issue, where_it_shows
-from harness.meters import at
+from harness.meters import START, at, reading
+from harness.programs import PREVIOUS
 from harness.published import Alarms, Destinations, copy_at
+from harness.receiver import Post, Receiver
 
 pytestmark = pytest.mark.slow
-CHANGED = {(at(10), 2): 10, (at(60), 2): 10}
+CHANGED = {(at(10), 2): 10, (at(3500), 2): 10}
 
 
 def join_sites(alarms: Alarms) -> None:
@@ -22,31 +27,52 @@ def join_sites(alarms: Alarms) -> None:
     sql(f"CREATE OR REPLACE MATERIALIZED VIEW {alarms.view} AS {alarms.select(joined)}")
 
 
-def change_and_expire(cluster: Cluster, destinations: Destinations, change: str, hold: str) -> Alarms:
+def change_while_down(cluster: Cluster, destinations: Destinations, change: str, hold: str,
+                      last_end: int = 3500) -> Alarms:
     """Takes meter 1 from a window that is past the retention, while the webhook is down."""
     alarms, sql, receiver = Alarms(cluster[0]), cluster[0].sql, destinations.receiver
     if change == "dimension":
         join_sites(alarms)
-    alarms.create_view("keeper", "TUMBLE({table}, ts, '10 minutes')")
+    alarms.create_view("keeper", "TUMBLE({table}, ts, '1 day')")
     alarms.publish(f"{destinations.webhook}, hold_retention = '{hold}', from = '{at(0)}'")
     alarms.close_window(-120, {2: 10})
     alarms.close_window(10, {1: 10, 2: 10})
-    alarms.close_window(60, {2: 10})
-    eventually(lambda: copy_at(receiver) == CHANGED | {(at(10), 1): 10})
+    alarms.close_window(last_end, {2: 10})
+    eventually(lambda: copy_at(receiver) == {(at(10), 1): 10, (at(10), 2): 10, (at(last_end), 2): 10})
     sql(f"ALTER TABLE {alarms.table} SET (retention = '30 minutes')")
-    taken = len(receiver.posts)
-    receiver.answer = lambda _: 503
+
+    def refuse(post: Post) -> int:
+        receiver.posts.remove(post)
+        return 503
+
+    receiver.answer = refuse
 
     sql(f"""CALL erase('{alarms.table}', '{{"meter": 1}}')""" if change == "erasure"
         else f"INSERT INTO sites VALUES (1, '{at(0)}', false)")
-    assert alarms.rows() == CHANGED | {(at(-120), 2): 10}
+    assert alarms.rows().keys() == {(at(end), 2) for end in (-120, 10, last_end)}
     sql("DROP MATERIALIZED VIEW keeper")
-    # Once the oldest record has gone, retention has run as far as it may.
-    eventually(lambda: not sql(f"SELECT 1 FROM {alarms.table} WHERE ts < '{at(0)}'"), 120)
-    cluster.restart()   # So that the batch must be computed again.
-    del receiver.posts[taken:]
-    receiver.answer = lambda _: 200
     return alarms
+
+
+def bring_back(cluster: Cluster, receiver: Receiver) -> None:
+    cluster.restart()   # So that the batch must be computed again.
+    receiver.answer = lambda _: 200
+
+
+def change_and_expire(cluster: Cluster, destinations: Destinations, change: str, hold: str) -> Alarms:
+    alarms = change_while_down(cluster, destinations, change, hold)
+    eventually(lambda: alarms.count() == 1, 120)
+    assert alarms.rows() == {(at(3500), 2): 10}
+    if hold == "0":   # The change has now waited for more than the hold, by the times of the records.
+        alarms.node.sql(f"ALTER TABLE {alarms.table} SET (retention = '10 minutes')")
+        eventually(lambda: "behind" not in held_by(alarms) and "recent" not in held_by(alarms), 120)
+    bring_back(cluster, destinations.receiver)
+    return alarms
+
+
+def held_by(alarms: Alarms) -> str:
+    query = f"SELECT retention_held_by FROM millrace.tables WHERE table_name = '{alarms.table}'"
+    return str(alarms.node.sql(query)[0][0])
 
 
 @pytest.mark.parametrize("change", ["erasure", "dimension"])
@@ -54,27 +80,53 @@ def test_a_window_that_is_past_the_retention_stays_until_its_change_is_sent(
         cluster: Cluster, destinations: Destinations, change: str) -> None:
     alarms = change_and_expire(cluster, destinations, change, "2 hours")
     eventually(lambda: copy_at(destinations.receiver) == CHANGED)
-    eventually(lambda: alarms.count() == 1)
+    eventually(lambda: "behind" not in held_by(alarms))
+    assert alarms.status("state") == "running"
 
 
-@known_issue("sim-10: a change of a window past both the retention and the hold is skipped without a stop")
+def test_such_a_change_is_not_skipped_while_retention_waits_for_the_watermark(
+        cluster: Cluster, destinations: Destinations) -> None:
+    alarms = change_while_down(cluster, destinations, "erasure", "0", last_end=60)
+    eventually(lambda: alarms.count() == 1, 120)
+    bring_back(cluster, destinations.receiver)
+    eventually(lambda: (at(10), 1) not in copy_at(destinations.receiver))
+
+
+def test_before_finalizing_such_a_window_stays_in_reads_too(make_cluster: Callable[..., Cluster],
+                                                            destinations: Destinations) -> None:
+    cluster, receiver = make_cluster(), destinations.receiver
+    for node in cluster.nodes:
+        node.program = PREVIOUS
+    cluster.form()
+    for node in cluster.nodes:
+        node.program = PROGRAM
+    cluster.restart()
+    alarms = change_while_down(cluster, destinations, "erasure", "2 hours")
+    eventually(lambda: not alarms.node.sql(f"SELECT 1 FROM {alarms.table} WHERE ts < '{at(-10)}'"), 120)
+    assert alarms.rows() == CHANGED and "behind" in held_by(alarms)
+
+    cluster.run("upgrade", "--finalize", "--yes")
+    eventually(lambda: alarms.count() == 1, 120)
+    bring_back(cluster, receiver)
+    eventually(lambda: copy_at(receiver) == CHANGED)
+
+
 def test_a_publication_stops_if_it_cannot_send_such_a_change(cluster: Cluster,
                                                              destinations: Destinations) -> None:
     alarms = change_and_expire(cluster, destinations, "erasure", "0")
-    state = eventually(lambda: {alarms.status("state")} & {"running", "stopped"})
-    with where_it_shows():
-        assert state == {"stopped"} or copy_at(destinations.receiver) == CHANGED
+    eventually(lambda: alarms.status("state = 'stopped' AND error LIKE 'retention has removed%'"))
 
 
-# A stall of the test lets the publication catch up.
-@known_issue("sim-10c: constant changes of a dimension hold a published table's retention", repeats=False)
-def test_retention_goes_on_amid_changes_of_a_dimension(cluster: Cluster, destinations: Destinations) -> None:
-    alarms, sql = Alarms(cluster[0]), cluster[0].sql
+@pytest.mark.parametrize("hold", ["0", "2 hours"])
+def test_retention_and_a_publication_both_go_on_amid_changes_of_a_dimension(
+        cluster: Cluster, destinations: Destinations, hold: str) -> None:
+    alarms, sql, receiver = Alarms(cluster[0]), cluster[0].sql, destinations.receiver
     join_sites(alarms)
-    alarms.publish(f"{destinations.webhook}, hold_retention = '2 hours', from = '{at(0)}'")
+    alarms.publish(f"{destinations.webhook}, hold_retention = '{hold}', from = '{at(0)}'")
     alarms.close_window(10, {1: 10})
     alarms.close_window(60, {1: 10})
-    eventually(lambda: len(copy_at(destinations.receiver)) == 2)
+    alarms.close_window(3000, {1: 10})
+    eventually(lambda: len(copy_at(receiver)) == 3)
     sites = itertools.count(3)
 
     def change_and_count() -> int:
@@ -82,5 +134,51 @@ def test_retention_goes_on_amid_changes_of_a_dimension(cluster: Cluster, destina
         return alarms.count()
 
     sql(f"ALTER TABLE {alarms.table} SET (retention = '30 minutes')")
+    eventually(lambda: change_and_count() == 1, 120)
+    sql(f"INSERT INTO sites VALUES (1, '{at(2000)}', false)")
+    eventually(lambda: change_and_count() and (at(3000), 1) not in copy_at(receiver))
+    assert alarms.status("state") == "running"
+
+
+def test_a_longer_retention_does_not_reopen_a_published_window_that_was_cut(
+        cluster: Cluster, destinations: Destinations) -> None:
+    alarms, sql, receiver = Alarms(cluster[0]), cluster[0].sql, destinations.receiver
+    alarms.create_view("tens", f"TUMBLE({{table}}, ts, '10 minutes', INTERVAL '{START.minute % 10} minutes')")
+    sql(f"CREATE PUBLICATION p FOR TABLE tens WITH ({destinations.webhook}, from = '-infinity')")
+    alarms.save(reading(1, 5, 10), reading(1, 500, 10), reading(1, 700, 10), feed="f", progress=at(1200))
+    eventually(lambda: copy_at(receiver) == {(at(600), 1): 20, (at(1200), 1): 10})
+    retention = (datetime.now(timezone.utc) - START).seconds - 610
+    sql(f"ALTER TABLE {alarms.table} SET (retention = '{retention} seconds')")
+    eventually(lambda: alarms.count() < 3, 120)
+    sql(f"ALTER TABLE {alarms.table} SET (retention = '30 days')")
+
+    reply = alarms.send(reading(2, 550, 10), reading(2, 650, 10)).json()
+    assert (reply["saved"], reply["aside"]) == (1, [{"row": 1, "reason": "expired"}])
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        sql(f"DELETE FROM {alarms.table} WHERE ts < '{at(600)}'")
+    eventually(lambda: copy_at(receiver) == {(at(600), 1): 20, (at(1200), 1): 10, (at(1200), 2): 10})
+
+
+@known_issue("retention-2: a saved window expires with its erasure unsent, and the publication does not stop")
+def test_a_publication_sends_an_erasure_of_an_expiring_saved_window_or_stops(
+        cluster: Cluster, destinations: Destinations) -> None:
+    alarms, sql, receiver = Alarms(cluster[0]), cluster[0].sql, destinations.receiver
+    sql(f"ALTER MATERIALIZED VIEW {alarms.view} SET (retention = '1 day')")
+    alarms.publish(f"{destinations.webhook}, hold_retention = '2 hours', from = '{at(0)}'")
+    alarms.close_window(10, {1: 10, 2: 10})
+    alarms.close_window(3500, {2: 10})
+    eventually(lambda: alarms.status(f"sent_through = '{at(3500)}'"))
+    sql(f"ALTER TABLE {alarms.table} SET (retention = '20 minutes')")
+    eventually(lambda: alarms.count() == 1, 120)
+
+    alarms.alter("enabled = false")
+    eventually(lambda: alarms.status("state") == "disabled")
+    sql(f"""CALL erase('{alarms.table}', '{{"meter": 1}}')""")
+    assert alarms.rows() == CHANGED
+    sql(f"ALTER MATERIALIZED VIEW {alarms.view} SET (retention = '30 minutes')")
+    eventually(lambda: len(alarms.rows()) == 1, 120)
+    alarms.alter("enabled = true")
+    alarms.save(reading(3, 3495, 10))
+    eventually(lambda: alarms.status("state") == "stopped" or (at(3500), 3) in copy_at(receiver))
     with where_it_shows():
-        eventually(lambda: change_and_count() < 2, 45)
+        assert alarms.status("state") == "stopped" or (at(10), 1) not in copy_at(receiver)

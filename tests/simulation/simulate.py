@@ -51,6 +51,7 @@ RARE_PATHS = """
     versions_corrected versions_erased edits_applied meters_erased meters_erased_before_a_time
     erasures_refused changes_behind_saved_windows views_replaced latenesses_changed retentions_changed
     changes_timed restores_in_place long_writes writes_passed leaps_of_most_clocks long_outages
+    records_kept_for_changes
 """.split()
 
 

@@ -92,7 +92,7 @@ class TableSaver {
     if (header.seal < marks_.seal())
       saved_.watermark =
           header.seal == kBeginningOfTime ? std::nullopt : std::min(saved_.watermark, {header.seal});
-    saved_.cutoff = std::max(saved_.cutoff, header.cutoff);
+    saved_.cutoff = std::max(saved_.cutoff, header.shown_from());
     const uint32_t done = marks_.restatements_done();
     saved_.changes.add(done + 1, std::exchange(header.changes, {}).after(done),
                        partition::RestatementLog::kLimits);

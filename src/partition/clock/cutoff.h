@@ -1,54 +1,57 @@
-// Moves a table's cutoff past the records that retention has found due, once no roll-up needs them for a
-// change and no statement holds them.
+// Takes the records that have fallen due out of reads, and then off the disks, as the holds allow.
 //
 // A change of a dimension or an erasure reaches the oldest records, so a stream of them would keep those for
-// good. So when due records must wait, ClockState::retained_from() moves past them. Only the changes and
-// holds that came before are then waited for, and whoever makes a later one can tell which windows may miss
-// it. Publications are waited for whenever their changes came, since each has a limit to its hold.
+// good if every change were waited for. So each step is announced, and waits only for the changes that came
+// before its announcement:
+//   - ClockState::waiting_before announces the cutoff, which waits until roll-ups have saved them.
+//   - The cutoff announces the deletion, which waits until subscribers and publications have been sent them.
 #pragma once
 
-#include "partition/clock/record.h"
+#include "partition/clock/hold_table.h"
 
 namespace millrace::partition {
 
 // A part of Retention.
 class Cutoff {
  public:
+  // However short its hold, a publication gets this long to send a change.
+  static constexpr Duration kSendingTimeMin = 1min;
+
   explicit Cutoff(ClockRecord& record) : record_(record) {}
 
   // The records before `end` are due, and the last of them is just before it.
-  void delete_before(Timestamp end, const ViewDemands& views);
-  // The same, whatever holds them.
-  void raise(Timestamp cutoff, const ViewDemands& views);
-  // Ends the holds whose work is done, and spares the waiting records that are no longer due.
-  void review(const Moment& moment);
-  // Deletes what has waited. `moment` has the newest catalog, and `now` is the time that retention goes by.
-  void advance(const Moment& moment, Timestamp now);
-  // Retention has taken a step, which would go to `due` but for the publications.
-  void note_step(const Moment& moment, Timestamp due, Duration retention) {
-    step_ = {moment.unchanged_before, due, retention};
-  }
-  // As in ClockReading. Empty if no due record waits.
-  std::string held_by() const;
+  void take_before(Timestamp end, const HoldTable& holds, const ViewDemands& views);
+  // A partition has already logged this cutoff, so nothing can hold its records.
+  void catch_up(Timestamp cutoff, const HoldTable& holds, const ViewDemands& views);
+  // Spares the waiting records that are no longer due, and ends the waits whose work is done or whose time is
+  // up.
+  void review(const HoldTable& holds);
+  // Ends the holds of statements that have died.
+  void end_lapsed_holds(const Moment& moment);
+  // Takes the records that have waited. `views` are of the newest catalog.
+  void advance(const HoldTable& holds, const ViewDemands& views, Timestamp now);
+  // Null if no record that has fallen due is waiting.
+  const Hold* held_by(const HoldTable& holds) const;
 
   void apply(const ClockCommand::HoldRecords& command);
   void apply(const ClockCommand::ReleaseRecords& command);
 
  private:
-  struct Step {
-    Timestamp unchanged_before = kBeginningOfTime;
-    Timestamp due = kBeginningOfTime;
-    Duration retention{};
-  };
-
-  PublicationMarks::Hold needed_by_publications() const;
-  Timestamp held_from() const;
-  Timestamp unsaved_from() const;
+  Limit cutoff_limit(const HoldTable& holds) const;
+  Limit limit_until_finalized(const HoldTable& holds) const;
+  Limit disk_limit(const KeptRecords& kept, const HoldTable& holds) const;
+  Timestamp kept_for(const Hold& hold, const KeptRecords& kept) const;
+  Timestamp unsaved_from(const HoldTable& holds) const;
+  bool is_changing() const;
   void hold_until_saved(Timestamp from, uint32_t restatement);
-  void pass_windows_of_stacks(const ViewDemands& views, Timestamp now);
+  void raise(Timestamp cutoff, const HoldTable& holds, const ViewDemands& views);
+  void keep_on_disk(Timestamp from);
+  void free_disk(const HoldTable& holds);
+  bool has_expired(const Hold& hold, Timestamp due) const;
+  void overtake(const Hold& hold, uint32_t restatement);
+  void pass_windows_of_stacks(const HoldTable& holds, const ViewDemands& views, Timestamp now);
 
   ClockRecord& record_;
-  Step step_;
 };
 
 }  // namespace millrace::partition

@@ -42,36 +42,4 @@ void PublicationMarks::note(uint32_t id, const PublicationProgress& progress) {
   if (progress.number > mark.progress.number) mark.progress = progress;
 }
 
-PublicationMarks::Hold PublicationMarks::limit_retention(Timestamp reached, Timestamp due, Duration retention,
-                                                         const RestatementLog& log) {
-  Hold hold{due};
-  for (auto& [id, mark] : by_id) {
-    const PublicationDemand& demand = mark.demand;
-    const Timestamp for_finals = std::max(mark.progress.needed_from, demand.from - demand.window_size);
-    const Timestamp for_changes =
-        std::max(log.changes.holds_from_after(mark.progress.restated), demand.from) - demand.window_size;
-    const Timestamp limit = due - demand.hold(retention);
-    if (limit > std::max(for_changes, reached)) mark.overtaken_through = log.done;
-    if (demand.window_size == 0s) continue;
-    if (const Timestamp from = std::max(std::min(for_finals, for_changes), limit); from < hold.from)
-      hold = {from, demand.name};
-  }
-  return hold;
-}
-
-PublicationMarks::Hold PublicationMarks::needed_for_changes(Timestamp changing_from, Timestamp due,
-                                                            Duration retention,
-                                                            const RestatementLog& log) const {
-  Hold hold{kEndOfTime};
-  for (const auto& [id, mark] : by_id) {
-    const PublicationDemand& demand = mark.demand;
-    if (demand.window_size == 0s) continue;
-    const Timestamp unsent = log.changes.earliest_after(mark.progress.restated);
-    const Timestamp changed = std::max(std::min(unsent, changing_from), demand.from);
-    const Timestamp from = std::max(changed - demand.window_size, due - demand.hold(retention));
-    if (from < hold.from) hold = {from, unsent < changing_from ? demand.name : ""};
-  }
-  return hold;
-}
-
 }  // namespace millrace::partition

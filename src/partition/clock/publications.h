@@ -45,22 +45,11 @@ struct PublicationMark {
 };
 
 struct PublicationMarks {
-  struct Hold {
-    Timestamp from;
-    std::string publication;  // Empty if none holds retention back.
-  };
-
   // Keeps what is known of those that remain.
   void follow(const std::vector<PublicationDemand>& demands, const RestatementLog& log);
   // Both throw kUnavailable for one that it has not heard of.
   void claim(uint32_t id, uint64_t sender);
   void note(uint32_t id, const PublicationProgress& progress);
-  // How far retention may go from `reached`, if it would go to `due` but for the publications.
-  Hold limit_retention(Timestamp reached, Timestamp due, Duration retention, const RestatementLog& log);
-  // Where the records begin of the windows with changes that are not sent, even if those are past the
-  // retention. A change that `log` lacks may reach back to `changing_from`. `due` is as above.
-  Hold needed_for_changes(Timestamp changing_from, Timestamp due, Duration retention,
-                          const RestatementLog& log) const;
 
   bool operator==(const PublicationMarks&) const = default;
 

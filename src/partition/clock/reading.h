@@ -48,12 +48,21 @@ struct ViewDemands {
   std::vector<PublicationDemand> publications;
 };
 
+// Records that the cutoff has passed, and that stay on disk until the changes which their windows had before
+// then have been sent. They end where the next begin, or at the cutoff.
+struct KeptRecords {
+  Timestamp from;
+  uint32_t restatement = 0;  // It has the last of those changes. It may be yet to come.
+
+  bool operator==(const KeptRecords&) const = default;
+};
+
 // The committed state of a table's time. Nothing in it moves back, unless a loss is accepted.
 struct ClockState {
   std::optional<Timestamp> watermark;
   // Whether the watermark makes records late: true from the first view or CALL seal.
   bool sealing = false;
-  // Records before this have been deleted. It moves only to just past the newest of them, so that a longer
+  // Records before this are gone for reads. It moves only to just past the newest of them, so that a longer
   // retention can take any record which is not perhaps a resend of one of those. It goes on to the end of a
   // stacked view's window, before retention takes the saved windows in that.
   Timestamp cutoff = kBeginningOfTime;
@@ -74,6 +83,14 @@ struct ClockState {
   // Every partition sets late records aside, and restatements have numbered all that they saved before.
   bool late_records_are_restated = false;
 
+  Since<8> since_8;
+  std::vector<KeptRecords> kept;  // Oldest first.
+
+  // Partitions delete the records before this.
+  Timestamp kept_from() const { return kept.empty() ? cutoff : kept.front().from; }
+  // The cutoff for one who sends the changes after restatement `restated`. It lies before every window that
+  // had such a change while it was shown, unless the sender's hold has expired.
+  Timestamp cutoff_for_changes_after(uint32_t restated) const;
   // A change that is restated by now reaches every saved window that has its records from here on.
   Timestamp retained_from() const { return std::max(cutoff, waiting_before); }
   // What partitions log as their seal.

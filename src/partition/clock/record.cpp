@@ -58,8 +58,12 @@ void ClockRecord::apply(Bytes entry) {
   marks.absences = std::move(last.marks.absences);
 }
 
-uint32_t ClockRecord::awaited_restatement() const {
+uint32_t ClockRecord::awaited_by_cutoff() const {
   return change_holds.empty() ? 0 : std::ranges::max(std::views::values(change_holds));
+}
+
+uint32_t ClockRecord::awaited_restatement() const {
+  return std::max(awaited_by_cutoff(), marks.kept.empty() ? 0 : marks.kept.back().restatement);
 }
 
 bool ClockRecord::is_open(const std::string& feed) const {

@@ -122,6 +122,8 @@ struct ClockRecord {
   void apply(Bytes entry);
 
   // The last of `change_holds`, or zero.
+  uint32_t awaited_by_cutoff() const;
+  // The last restatement that retention waits for in any way, or zero.
   uint32_t awaited_restatement() const;
   bool is_open(const std::string& feed) const;
   bool holds_watermark(const Feed& feed) const { return feed.counts() && feed.progress <= marks.watermark; }

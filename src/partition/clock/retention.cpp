@@ -5,49 +5,23 @@
 namespace millrace::partition {
 namespace {
 
-// Subscribers leave no trace in the cluster, so nothing says when all have had a final. They get this long
-// after the mergers, not counting the time in which a partition is missing.
-constexpr Duration kPublishingTime = 20s;
 constexpr Duration kStepMin = 1s;
 constexpr Duration kStepMax = 10s;
-
-// Where the records begin that the roll-ups may need, to save restated windows. Those may be waiting for the
-// room that earlier records take.
-Timestamp needed_for_restatements_from(const ClockState& marks, const Moment& moment) {
-  const RestatementLog& log = marks.restatements;
-  Timestamp from = moment.unchanged_before;
-  for (const ChangeHistory::Entry& entry : log.changes.entries) {
-    if (marks.rollups.behind(entry.last) != nullptr) from = std::min(from, entry.holds_from());
-  }
-  if (!log.losses.empty() && marks.rollups.behind(log.losses.back().number) != nullptr)
-    return kBeginningOfTime;
-  return marks.rollups.needed_from(from);
-}
-
-// The last restatement that a roll-up must have saved before the records up to `due` can go.
-uint32_t last_change_in_the_way(const ClockState& marks, Timestamp due) {
-  const RestatementLog& log = marks.restatements;
-  uint32_t last = log.losses.empty() ? 0 : log.losses.back().number;
-  for (const ChangeHistory::Entry& entry : log.changes.entries) {
-    if (entry.holds_from() < due) last = std::max(last, entry.last);
-  }
-  return last;
-}
 
 void spare_from(Timestamp time, ClockState& marks) {
   if (time < marks.expiring_before) marks.expiring_before = std::max(floor_to(time, 1s), kBeginningOfTime);
 }
 
-// Notes that `step` has passed and that the value is now `latest`. Returns the value of kPublishingTime ago.
+// Notes that `step` has passed and that the value is now `latest`. The value of kPublishingTime ago is then
+// the first, if there is one.
 template <class T>
-std::optional<T> published_value(RecentValues<T>& lately, T latest, Duration step) {
+void note_value(RecentValues<T>& lately, T latest, Duration step) {
   for (Duration& age : std::views::values(lately)) age += step;
   if (lately.empty() || (latest > lately.back().first && lately.back().second > 0s))
     lately.emplace_back(latest, 0s);
   while (lately.size() > 1 && lately[1].second >= kPublishingTime) lately.erase(lately.begin());
   // Or an idle table's record would change with every step.
   lately.front().second = std::min(lately.front().second, kPublishingTime);
-  return lately.front().second == kPublishingTime ? std::optional(lately.front().first) : std::nullopt;
 }
 
 }  // namespace
@@ -59,17 +33,19 @@ void Retention::hear_of_node(const NodeReport& report) {
   follow_views(report.views);
   ClockState& marks = record_.marks;
   // A partition's is ahead only if this clock has lost its last states. The records are gone all the same.
-  cutoff_.raise(report.cutoff, report.views);
+  if (report.cutoff > marks.cutoff) cutoff_.catch_up(report.cutoff, holds(), report.views);
   // Its retention may be too short. With the newest catalog an epoch is lower only after an accepted loss.
   if (report.epoch < marks.retention_epoch && report.views.catalog_version < record_.catalog_version) return;
   // The partitions now take records by that retention, which this node's own catalog may never show.
-  if (report.epoch != marks.retention_epoch && report.views.options && marks.rollups.longest() != nullptr) {
-    const std::optional<Duration> retention = report.views.options->retention;
-    spare_from(marks.rollups.needed_from(retention ? report.wall_time - *retention : kBeginningOfTime),
-               marks);
+  if (report.epoch != marks.retention_epoch && report.views.options) {
+    Outlook theirs = outlook_;
+    theirs.options = *report.views.options;
+    theirs.cluster_time = theirs.confirmed_time = report.wall_time;
+    spare_from(due_limit(holds_of(record_, theirs)).from, marks);
   }
   marks.retention_epoch = report.epoch;
-  cutoff_.delete_before(std::min(report.expiring_end, marks.expiring_before), report.views);
+  if (const Timestamp end = std::min(report.expiring_end, marks.expiring_before); end > marks.cutoff)
+    cutoff_.take_before(end, holds(), report.views);
 }
 
 void Retention::follow_views(const ViewDemands& views) {
@@ -83,7 +59,8 @@ void Retention::follow_views(const ViewDemands& views) {
   if (!views.longest_view.empty()) marks.sealing = true;
   marks.rollups.follow(views.rollups, marks.cutoff);
   record_.publications.follow(views.publications, marks.restatements);
-  marks.expiring_before = std::min(marks.expiring_before, marks.rollups.needed_from(kEndOfTime));
+  // A new consumer may need records that have fallen due, and the next report would take those.
+  spare_from(due_limit(holds()).from, marks);
 }
 
 void Retention::follow_shortened(const std::vector<ShortenedView>& views) {
@@ -99,14 +76,6 @@ void Retention::follow_shortened(const std::vector<ShortenedView>& views) {
   std::ranges::copy_if(known, std::back_inserter(record_.shortened), [](const ViewHold& hold) {
     return hold.of.view == 0 && hold.until > kBeginningOfTime;
   });
-}
-
-Duration Retention::former_size() const {
-  Duration size{};
-  for (const ViewHold& hold : record_.shortened) {
-    if (hold.until > kBeginningOfTime) size = std::max(size, hold.of.former_size);
-  }
-  return size;
 }
 
 void Retention::review_dropped_view(const Moment& moment) {
@@ -127,40 +96,20 @@ void Retention::apply(const ClockCommand::Expire& command, const Moment& moment)
 
 std::string Retention::held_by(const Moment& moment) const {
   if (!moment.options.retention) return {};
-  if (moment.options.retention_in_doubt)
-    return "a restore or an accepted loss of the catalog, until it is set again";
-  if (!moment.catalog_is_confirmed && moment.now - expired_at_ > 5s) return "the catalog, until it answers";
-  if (!moment.knows_time()) return "too few nodes to tell the time";
-  if (time_.at(moment) < moment.cluster_time) return "a leap of the cluster's clock";
-  if (record_.dropped_size > 0s) return "a view that 0.2.0 or earlier dropped, until it is changed";
-  if (std::string holder = cutoff_.held_by(); !holder.empty()) return holder;
-  if (record_.longest_view.empty()) return {};
-  if (!holding_publication_.empty())
-    return fmt::format("publication {}, which is behind", holding_publication_);
-  const Timestamp due = moment.cluster_time - *moment.options.retention;
-  const std::optional<Timestamp> watermark = record_.marks.watermark;
-  const RollupMarks& rollups = record_.marks.rollups;
-  if (const RollupMark* behind = rollups.behind(last_change_in_the_way(record_.marks, due),
-                                                watermark >= due ? due : kBeginningOfTime))
-    return behind->as_holder();
-  if (former_size() > record_.window_size_max && watermark < due + former_size())
-    return "a view whose windows were lately made shorter";
-  if (watermark >= due && moment.merged_through < due) return "a view whose finals are behind";
-  if (waits_for_subscribers_) return "a recent change, which subscribers may have yet to get";
-  if (watermark >= due + record_.window_size_max)
-    return rollups.longest() != nullptr ? "view " + rollups.longest()->name : "";
-  std::string view = "view " + record_.longest_view;
-  // Its windows alone are the cause if even the freshest watermark would not do.
-  if (moment.options.lateness + record_.window_size_max > *moment.options.retention && watermark >= due)
-    return view;
-  const auto holds = [&](const auto& feed) { return record_.holds_watermark(feed.second); };
-  const auto feed = std::ranges::find_if(record_.feeds, holds);
-  return view + ", which waits for " +
-         (feed == record_.feeds.end() ? "the watermark" : "feed " + feed->first);
+  const Outlook outlook(moment, time_.at(moment));
+  const HoldTable holds = holds_of(record_, outlook);
+  const Hold* hold = cutoff_.held_by(holds);
+  return (hold != nullptr ? hold : due_limit(holds).hold)->name();
 }
 
-// A watermark whose finals the subscribers have had time to get. `step` has passed since the last call.
-Timestamp Retention::published_through(const Moment& moment, Duration step) {
+// Notes how far the finals and the restatements have come, so that the holds can tell what subscribers have
+// had time to get. `step` has passed since the last call.
+void Retention::note_published(const Moment& moment, Duration step) {
+  if (record_.window_size_max == 0s && record_.dropped_size == 0s) {
+    record_.published.clear();
+    record_.restated.clear();
+    return;
+  }
   Timestamp through = std::min(record_.marks.watermark.value_or(kBeginningOfTime), moment.merged_through);
   // A partition on a full disk has a leader, and still may log no seal.
   if (moment.sealed_through < record_.marks.seal()) through = std::min(through, moment.sealed_through);
@@ -170,64 +119,40 @@ Timestamp Retention::published_through(const Moment& moment, Duration step) {
     const Timestamp held = std::max(moment.merged_through, record_.published.front().first);
     std::erase_if(record_.published, [&](const auto& report) { return report.first > held; });
   }
-  return published_value(record_.published, through, step).value_or(kBeginningOfTime);
-}
-
-// Likewise the earliest time whose restated windows they have not had time to get.
-Timestamp Retention::lately_restated_from(Duration step) {
-  const ChangeHistory& changes = record_.marks.restatements.changes;
-  RecentValues<uint32_t>& lately = record_.restated;
-  if (lately.empty()) lately.emplace_back(changes.last(), kPublishingTime);
-  return changes.holds_from_after(published_value(lately, changes.last(), step).value_or(0));
+  note_value(record_.published, through, step);
+  for (ViewHold& hold : record_.shortened) {
+    if (published_value(record_.published) >= hold.until) hold.until = kBeginningOfTime;
+  }
+  const uint32_t last_change = record_.marks.restatements.changes.last();
+  if (record_.restated.empty()) record_.restated.emplace_back(last_change, kPublishingTime);
+  note_value(record_.restated, last_change, step);
 }
 
 void Retention::advance(const Moment& moment) {
   review_dropped_view(moment);
-  const std::optional<Duration> retention = moment.options.deletes_after();
-  Timestamp due = retention && moment.knows_time() ? time_.at(moment) - *retention : kBeginningOfTime;
+  outlook_ = Outlook(moment, time_.at(moment));
+  cutoff_.end_lapsed_holds(moment);
   ClockState& marks = record_.marks;
-  due = marks.rollups.needed_from(due);
-  // A window is saved only once, so it stays while its records do: a longer retention could yet want it.
-  if (moment.saves_windows) due = std::min(due, record_.outlived_before);
-  if (marks.rollups.longest() != nullptr)
-    due = std::min(due, std::max(marks.expiring_before, needed_for_restatements_from(marks, moment)));
-  // Which windows are restated, and which stay as they were, goes by the present cutoff.
-  if (record_.has_new_meaning) due = std::min(due, marks.cutoff);
-  spare_from(due, marks);
-  cutoff_.review(moment);
+  const HoldTable table = holds();
+  spare_from(due_limit(table).from, marks);
+  cutoff_.review(table);
 
-  // A newer catalog than this node has may have lengthened the retention.
-  if (!retention || moment.views.catalog_version < record_.catalog_version) return;
-  // So may one that this clock has lost all word of, with its replicas' disks.
-  if (!moment.catalog_is_confirmed) return;
-  if (moment.knows_time()) cutoff_.advance(moment, time_.at(moment));
+  const std::optional<Duration> retention = moment.options.deletes_after();
+  // A newer catalog than this node has may have lengthened the retention. So may one that this clock has lost
+  // all word of, with its replicas' disks.
+  if (moment.views.catalog_version < record_.catalog_version || !moment.catalog_is_confirmed) return;
+  if (retention && moment.knows_time()) cutoff_.advance(table, moment.views, outlook_.confirmed_time);
+  // Records that are kept for subscribers need the steps too, which count their time.
+  if (!retention && marks.kept.empty()) return;
   // A leader's first steps are short, so that it logs some progress however soon it is replaced.
   const Duration step = moment.now - expired_at_;
   const bool is_new_leader = expired_at_ - began_at_ < kStepMax;
-  if (step < (is_new_leader ? kStepMin : std::clamp(*retention / 20, kStepMin, kStepMax))) return;
+  if (step < (is_new_leader ? kStepMin : std::clamp(retention.value_or(0s) / 20, kStepMin, kStepMax))) return;
   expired_at_ = moment.now;
 
-  if (const Duration size = std::max(record_.window_size_max, record_.dropped_size); size > 0s) {
-    const Duration counted = moment.partitions_available ? std::min(step, kStepMax) : 0s;
-    const Timestamp published = published_through(moment, counted);
-    for (ViewHold& hold : record_.shortened) {
-      if (published >= hold.until) hold.until = kBeginningOfTime;
-    }
-    const Duration longest = std::max(size, former_size());
-    due = std::min(due, published - longest);
-    const Timestamp restated_from = lately_restated_from(counted) - longest;
-    waits_for_subscribers_ = restated_from < due;
-    due = std::min(due, restated_from);
-  } else {
-    waits_for_subscribers_ = false;
-    record_.published.clear();
-    record_.restated.clear();
-  }
-  cutoff_.note_step(moment, due, *retention);
-  PublicationMarks::Hold hold =
-      record_.publications.limit_retention(marks.expiring_before, due, *retention, marks.restatements);
-  due = hold.from;
-  holding_publication_ = std::move(hold.publication);
+  note_published(moment, moment.partitions_available ? std::min(step, kStepMax) : 0s);
+  const Timestamp due = due_limit(holds()).from;
+  invariant(due <= std::max(outlook_.due(), kBeginningOfTime), "no record falls due within the retention");
   if (due > marks.expiring_before) marks.expiring_before = std::max(marks.expiring_before, floor_to(due, 1s));
 }
 

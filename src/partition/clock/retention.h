@@ -1,5 +1,5 @@
-// Which of a table's records are to be deleted. Retention waits for what its consumers report: the
-// partitions' seals, the mergers' panes and the roll-ups' saved windows.
+// Which of a table's records are to be deleted. Retention keeps what its consumers report, and goes as far as
+// their holds allow (hold_table.h).
 #pragma once
 
 #include "partition/clock/confirmed_time.h"
@@ -46,17 +46,15 @@ class Retention {
  private:
   void follow_shortened(const std::vector<ShortenedView>& views);
   void review_dropped_view(const Moment& moment);
-  Duration former_size() const;
-  Timestamp published_through(const Moment& moment, Duration step);
-  Timestamp lately_restated_from(Duration step);
+  void note_published(const Moment& moment, Duration step);
+  HoldTable holds() const { return holds_of(record_, outlook_); }
 
   ClockRecord& record_;
   Cutoff cutoff_;
   Instant began_at_;
   Instant expired_at_;
   const ConfirmedTime& time_;
-  std::string holding_publication_;
-  bool waits_for_subscribers_ = false;  // To get a restatement.
+  Outlook outlook_;  // As of the last advance().
 };
 
 }  // namespace millrace::partition

@@ -1,20 +1,8 @@
 #include "partition/clock/rollups.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace millrace::partition {
-namespace {
-
-auto needing_records(const std::vector<RollupMark>& all) {
-  return std::views::filter(all, &RollupMark::needs_records);
-}
-
-}  // namespace
-
-std::string RollupMark::as_holder() const {
-  return fmt::format("view {}, which has yet to save its windows", name);
-}
 
 const RollupMark* RollupMarks::of_view(uint32_t view) const {
   const auto found = std::ranges::find(all_, view, &RollupMark::view);
@@ -43,13 +31,6 @@ void RollupMarks::note_saved(TableId saved_in, SavedWindows saved, Timestamp fro
   if (known->from == kEndOfTime) known->from = from;
 }
 
-Timestamp RollupMarks::needed_from(Timestamp due) const {
-  Timestamp from = due;
-  for (const RollupMark& rollup : needing_records(all_))
-    from = std::min(from, std::min(due, rollup.saved.through) - rollup.window_size);
-  return std::max(from, kBeginningOfTime);
-}
-
 Timestamp RollupMarks::frozen_before(Timestamp cutoff, const WindowEnds& ends) const {
   Timestamp before = kBeginningOfTime;
   for (const RollupMark& rollup : all_) before = std::max(before, frozen_before(rollup, cutoff, ends));
@@ -69,24 +50,6 @@ Timestamp RollupMarks::frozen_before(const RollupMark& rollup, Timestamp cutoff,
   const auto known = ends.of_view.find(rollup.view);
   return known != ends.of_view.end() ? known->second(rollup, cutoff)
                                      : std::min(cutoff + rollup.window_size, rollup.saved.through);
-}
-
-uint32_t RollupMarks::restated_by_all() const {
-  uint32_t restated = UINT32_MAX;
-  for (const RollupMark& rollup : needing_records(all_)) restated = std::min(restated, rollup.saved.restated);
-  return restated;
-}
-
-const RollupMark* RollupMarks::behind(uint32_t restated, Timestamp through) const {
-  const auto found = std::ranges::find_if(all_, [&](const RollupMark& rollup) {
-    return rollup.needs_records && (rollup.saved.restated < restated || rollup.saved.through < through);
-  });
-  return found == all_.end() ? nullptr : &*found;
-}
-
-const RollupMark* RollupMarks::longest() const {
-  auto some = needing_records(all_);
-  return some.empty() ? nullptr : &*std::ranges::max_element(some, {}, &RollupMark::window_size);
 }
 
 RollupMarks RollupMarks::decode(Reader& in) {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "partition/clock/restatement_log.h"
+#include "partition/clock/view_windows.h"
 #include "partition/table/table.h"
 
 namespace millrace::partition {
@@ -38,12 +39,10 @@ struct RollupMark {
   std::optional<TimeRange> written;
   Retired<std::optional<Timestamp>, 8> settled;
 
-  // For ClockReading::retention_held_by.
-  std::string as_holder() const;
   bool operator==(const RollupMark&) const = default;
 };
 
-// Where the roll-ups' windows end. Each node makes its own, so it is not encoded.
+// Where the views' windows end. Each node makes its own, so it is not encoded.
 struct WindowEnds {
   // A view that is stacked on a roll-up.
   struct Stack {
@@ -56,6 +55,7 @@ struct WindowEnds {
   // By the id of a view's plan: the end of the last saved window that a cutoff cuts into, if any does.
   std::map<uint32_t, std::function<Timestamp(const RollupMark&, Timestamp cutoff)>> of_view;
   std::vector<Stack> stacks;
+  std::shared_ptr<const ViewWindows> views;  // Null if the table has none.
 
   void encode(Buffer& /*out*/) const {}
   static WindowEnds decode(Reader& /*in*/) { return {}; }
@@ -63,6 +63,7 @@ struct WindowEnds {
 
 class RollupMarks {
  public:
+  std::span<const RollupMark> all() const { return all_; }
   // Null if the view is no roll-up.
   const RollupMark* of_view(uint32_t view) const;
 
@@ -75,17 +76,6 @@ class RollupMarks {
   // so cannot be computed again.
   Timestamp frozen_before(Timestamp cutoff, const WindowEnds& ends) const;
   Timestamp frozen_before(const RollupMark& rollup, Timestamp cutoff, const WindowEnds& ends) const;
-
-  // The rest go by the roll-ups that need records.
-
-  // The time from which records are needed, if those before `due` are past retention. A window's records
-  // stay until it is saved and the last of them is due, so a record that the table takes always counts.
-  Timestamp needed_from(Timestamp due) const;
-  // The last restatement that all have saved.
-  uint32_t restated_by_all() const;
-  // One that has yet to save the windows that end by `through`, or what restatement `restated` changed.
-  const RollupMark* behind(uint32_t restated, Timestamp through = kBeginningOfTime) const;
-  const RollupMark* longest() const;
 
   void encode(Buffer& out) const { millrace::encode(out, all_); }
   static RollupMarks decode(Reader& in);

@@ -112,7 +112,8 @@ void HostedTable::update(TablePtr table) {
 
 void HostedTable::follow_views(ViewDemands views) {
   context_.window_size = views.window_size;
-  context_.window_ends = {std::exchange(views.window_ends.of_view, {}), views.window_ends.stacks};
+  context_.window_ends = {std::exchange(views.window_ends.of_view, {}), views.window_ends.stacks,
+                          views.window_ends.views};
   context_.saves_windows_of = views.saves_windows_of;
   views_ = std::move(views);
   if (!views_.longest_view.empty()) note_use();
@@ -248,13 +249,13 @@ NodeReport HostedTable::describe() const {
                         std::back_inserter(report.changed));
     report.has_pending |= header.has_pending() || replica->leader()->has_uncommitted_changes();
     report.unchanged_before = std::min(report.unchanged_before, replica->leader()->unchanged_before());
-    report.cutoff = std::max(report.cutoff, header.cutoff);
+    report.cutoff = std::max(report.cutoff, header.shown_from());
     report.seal = std::min(report.seal, header.seal);
     report.last_seal = std::max(report.last_seal, header.seal);
     report.last_restated = std::max(report.last_restated, header.restated);
     report.logs.push_back(replica->leading());
-    if (header.cutoff >= edge) continue;
-    if (const auto expiring = replica->store().records().snapshot().extent({header.cutoff, edge}))
+    if (header.shown_from() >= edge) continue;
+    if (const auto expiring = replica->store().records().snapshot().extent({header.shown_from(), edge}))
       report.expiring_end = std::max(report.expiring_end, expiring->end);
   }
   // The next restatement starts only when the clock has heard all of this one, so a mix is never used.

@@ -157,10 +157,12 @@ void Leader::follow_clock() {
   const bool may_expire = marks.expiring_before > header_.expiring_before &&
                           header_.last_aside_at > kBeginningOfTime &&
                           header_.last_aside_at >= header_.aside_cutoff();
-  if (seal <= header_.seal && marks.cutoff <= header_.cutoff && !may_expire) return;
+  const bool has_cutoff = marks.cutoff <= header_.shown_from() && marks.kept_from() <= header_.cutoff;
+  if (seal <= header_.seal && has_cutoff && !may_expire) return;
   amend([&](PartitionState& header) {
     header.seal = std::max(header.seal, seal);
-    header.cutoff = std::max(header.cutoff, marks.cutoff);
+    header.cutoff = std::max(header.cutoff, marks.kept_from());
+    if (marks.cutoff > header.shown_from()) header.hidden_before = marks.cutoff;
     header.expiring_before = std::max(header.expiring_before, marks.expiring_before);
     std::erase_if(header.moved,
                   [&](const Moved& moved) { return moved.set_aside_through < header.aside_cutoff(); });
@@ -437,7 +439,7 @@ Bytes Leader::admit(consensus::LogIndex index, std::span<const Part> parts, cons
   std::vector<lsm::Offer> offers;
   offers.reserve(parts.size());
   // A record that is past the retention may still be stored, and its resend is then a duplicate.
-  const Timestamp gone_before = std::min(header_.cutoff, limits.expired_before);
+  const Timestamp gone_before = std::min(header_.shown_from(), limits.expired_before);
   for (const Part& part : parts) {
     Write& write = *part.write;
     if (write.aside_as) continue;

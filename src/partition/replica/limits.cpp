@@ -14,7 +14,9 @@ Timestamp expiry_of(const TableDef& table, const PartitionState& header, const C
                     const WindowEnds& window_ends, Timestamp now) {
   // A window is saved however old it is, since its records may outlast the retention.
   if (table.rollup) return header.cutoff;
-  return std::max({header.cutoff, marks.rollups.frozen_before(marks.cutoff, window_ends),
+  const Timestamp unpublishable =
+      window_ends.views ? window_ends.views->frozen_before(marks.cutoff, marks.seal()) : kBeginningOfTime;
+  return std::max({header.shown_from(), marks.rollups.frozen_before(marks.cutoff, window_ends), unpublishable,
                    header.retention ? now - *header.retention : kBeginningOfTime});
 }
 

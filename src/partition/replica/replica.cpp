@@ -53,7 +53,7 @@ void Replica::follow_table() {
 void Replica::follow_clock() {
   // A full follower is sent no entries while the others have room, so only the clock tells it the cutoff.
   if (!leader_ && !installing_ && !context_.scheduler.has_disk_room())
-    store_.expire_before(context_.clock->reading().marks.cutoff);
+    store_.expire_before(context_.clock->reading().marks.kept_from());
   store_.change_log().trim(context_.runtime.now());
   maintain_dimensions();
   if (!leader_) return;

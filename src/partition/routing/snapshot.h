@@ -81,7 +81,11 @@ struct PartitionState {
   Since<8> since_8;
   // `restating` takes only the rows that were set aside through this stamp, which is that of its call.
   Timestamp restating_through = kEndOfTime;
+  // Records before this are past retention too. They stay only for changes that have yet to be sent.
+  Timestamp hidden_before = kBeginningOfTime;
 
+  // Queries, writes and backups know no earlier record.
+  Timestamp shown_from() const { return std::max(cutoff, hidden_before); }
   bool has_pending() const { return changes.earliest_after(restated) < kEndOfTime; }
   // Whether it may have rules or receipts from before layout 7 that nobody has looked at since.
   bool has_old_erasures() const { return erasures.exact_through < std::max(erasures.last_rule, restored_at); }

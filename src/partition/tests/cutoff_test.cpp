@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <deque>
+
 #include "partition/clock/timekeeper.h"
 
 namespace millrace::partition {
@@ -33,10 +35,13 @@ class CutoffTest : public testing::Test {
   }
   // Restates all time, as a backdated row of a dimension does. Returns the number.
   uint32_t change_all() {
+    return restate({{{.end = kSeal}, kSeal, true, moment_.cluster_time - *moment_.options.retention}});
+  }
+  uint32_t restate(std::vector<Change> changes) {
     perform(ClockCommand::Restate{UINT32_MAX});
-    const Change change{{.end = kSeal}, kSeal, true, moment_.cluster_time - *moment_.options.retention};
     NodeReports reports(1, moment_.now);
-    reports.hear({.leads = {0}, .restated = marks().restatements_issued(), .changed = {change}}, moment_.now);
+    reports.hear({.leads = {0}, .restated = marks().restatements_issued(), .changed = std::move(changes)},
+                 moment_.now);
     keeper_->restatements().follow_partitions(reports, moment_.now);
     return marks().restatements_done();
   }
@@ -60,19 +65,78 @@ class PublishedCutoffTest : public CutoffTest {
   void send(uint32_t restated) {
     perform(ClockCommand::NotePublished{1, {0, restated + 1, kSeal, restated}});
   }
+  void set_hold(Duration hold) {
+    ++moment_.views.catalog_version;
+    moment_.views.publications.front().hold_max = hold;
+    perform(ClockCommand::FollowViews{moment_.views});
+  }
+  uint32_t overtaken_through() const { return keeper_->record().publications.by_id.at(1).overtaken_through; }
 };
 
-TEST_F(PublishedCutoffTest, DueRecordsWaitForAnUnsentChangeAsLongAsTheHoldAllows) {
+TEST_F(PublishedCutoffTest, DueRecordsVanishAtOnceAndStayOnDiskUntilAnEarlierChangeIsSent) {
   wait(40s);
   const uint32_t change = change_all();
-  wait(1min, 3s);
-  wait(1s);
-  report_due(900'000);
-  EXPECT_EQ(marks().cutoff, moment_.cluster_time - 24h - 48h);
-  EXPECT_EQ(keeper_->retention_held_by(moment_), "publication bills, which is behind");
-  send(change);
   report_due(900'000);
   EXPECT_EQ(marks().cutoff, at(900'000));
+  wait(1min, 3s);
+  EXPECT_EQ(marks().kept_from(), kBeginningOfTime);
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "publication bills, which is behind");
+  EXPECT_EQ(marks().cutoff_for_changes_after(0), kBeginningOfTime);
+  EXPECT_EQ(marks().cutoff_for_changes_after(change), at(900'000));
+
+  change_all();
+  send(change);
+  EXPECT_EQ(marks().kept_from(), at(900'000));
+  EXPECT_EQ(overtaken_through(), 0);
+}
+
+TEST_F(PublishedCutoffTest, ItIsOvertakenWhenItsHoldExpiresWithAChangeUnsent) {
+  set_hold(10min);
+  wait(40s);
+  const uint32_t change = change_all();
+  report_due(5'000);
+  wait(9min, 7s);
+  EXPECT_EQ(marks().kept_from(), kBeginningOfTime);
+  EXPECT_EQ(overtaken_through(), 0);
+  wait(2min, 7s);
+  EXPECT_EQ(marks().kept_from(), at(5'000));
+  EXPECT_EQ(overtaken_through(), change);
+}
+
+TEST_F(PublishedCutoffTest, SteadyChangesNeitherHoldRecordsNorUseUpAHoldOfZero) {
+  set_hold(0s);
+  wait(40s);
+  std::deque<uint32_t> unsent;
+  for (int64_t end = 1'000; end < 200'000; end += 1'000) {
+    unsent.push_back(change_all());
+    report_due(end);
+    EXPECT_EQ(marks().cutoff, at(end));
+    // It is always 40 s behind.
+    if (unsent.size() > 20) {
+      EXPECT_GE(marks().kept_from(), end > 45'000 ? at(end - 45'000) : kBeginningOfTime);
+      EXPECT_LE(marks().cutoff_for_changes_after(unsent.front() - 1), at(end - 20'000));
+      send(unsent.front());
+      unsent.pop_front();
+    }
+    wait(2s);
+  }
+  EXPECT_EQ(overtaken_through(), 0);
+}
+
+TEST_F(PublishedCutoffTest, RecordsStayForAStatementThatCameTooLateToHoldTheCutoff) {
+  wait(40s);
+  perform(ClockCommand::HoldRecords{7, "a backup"});
+  report_due(5'000);
+  perform(ClockCommand::HoldRecords{8, "an erasure"});
+  perform(ClockCommand::ReleaseRecords{7, kBeginningOfTime});
+  send(restate({}));
+  EXPECT_EQ(marks().cutoff, at(5'000));
+  EXPECT_EQ(keeper_->record().awaited_restatement(), marks().restatements_issued() + 1);
+  const uint32_t erasure = change_all();
+  wait(40s);
+  EXPECT_EQ(marks().kept_from(), kBeginningOfTime);
+  send(erasure);
+  EXPECT_EQ(marks().kept_from(), at(5'000));
 }
 
 TEST_F(PublishedCutoffTest, AWindowStaysWholeWhileAPartitionMayHaveALateRecordForIt) {
@@ -141,28 +205,61 @@ TEST_F(CutoffTest, ItMovesThoughNoLeaderLastsThreeSeconds) {
 }
 
 TEST_F(CutoffTest, ANewLeaderLeavesSubscribersTheirTimeForARestatement) {
-  moment_.options.retention = 3h;
   moment_.views = {2, "hourly", 1h};
   wait(40s);
-  const Timestamp edge = marks().expiring_before;
   change_all();
+  report_due(5'000);
   wait(1s, 1s);
   wait(15s);
-  EXPECT_EQ(marks().expiring_before, edge);
+  EXPECT_EQ(marks().kept_from(), kBeginningOfTime);
   EXPECT_EQ(keeper_->retention_held_by(moment_), "a recent change, which subscribers may have yet to get");
   wait(15s, 2s);
-  EXPECT_GT(marks().expiring_before, edge);
+  EXPECT_EQ(marks().kept_from(), at(5'000));
+}
+
+TEST_F(CutoffTest, RecordsThatAreKeptForSubscribersGoThoughTheRetentionIsReset) {
+  moment_.views = {2, "hourly", 1h};
+  wait(40s);
+  change_all();
+  report_due(5'000);
+  moment_.options.retention.reset();
+  wait(30s);
+  EXPECT_EQ(marks().kept_from(), at(5'000));
 }
 
 TEST_F(CutoffTest, RecordsGoWithinAboutTenSecondsUnderConstantChanges) {
   for (int change = 0; change < 60; ++change) {
     save(change_all());
+    report_due(1'000'000);
     wait(2s);
+    // The roll-up keeps one window more.
+    if (change > 20) EXPECT_LE(moment_.cluster_time - 25h - marks().cutoff, 14s);
   }
-  const Duration delay = moment_.cluster_time - 25h - marks().expiring_before;
-  EXPECT_LE(delay, 45s);
-  // A known issue.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay, 12s) << "retention-1", "retention-1");
+}
+
+TEST_F(CutoffTest, AViewHoldsNothingForAWindowThatWasCutBeforeItCame) {
+  const ViewWindows::Divide divide = [](Timestamp cutoff) {
+    const Timestamp start = floor_to(cutoff - 1us, 200h);
+    return ViewWindows::Division{{start, start + 200h}, {start + 200h, start + 400h}};
+  };
+  wait(40s);
+  report_due(800'000);
+  moment_.views = {2, "long", 200h, {{.view = 5, .name = "long", .saved_in = 6, .window_size = 200h}}};
+  moment_.views.publications = {{.id = 1, .name = "bills", .window_size = 200h}};
+  moment_.views.window_ends.views = std::make_shared<ViewWindows>(
+      ViewWindows{{{"long", 200h, divide}}, {{5, divide}}, {{1, {divide, kBeginningOfTime, at(800'000)}}}});
+  wait(40s);
+  report_due(900'000);
+  EXPECT_EQ(marks().cutoff, at(900'000));
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "");
+
+  // Its first whole window starts at hour 400.
+  moment_.options.retention = 1s;
+  for (int step = 0; step < 900; ++step) {
+    moment_.cluster_time += 9min;
+    wait(1s);
+  }
+  EXPECT_EQ(marks().expiring_before, at(0) + 400h);
 }
 
 TEST_F(CutoffTest, AStatementHoldsRecordsUntilItsChangeIsSaved) {

@@ -936,7 +936,7 @@ TEST_F(TimekeeperTest, RetentionFollowsTheViewsOfTheNewestCatalog) {
   EXPECT_EQ(keeper_->retention_held_by(moment_), "");
 
   moment_.views = {4, "load", 10s};
-  keeper_->advance(moment_);
+  edge_later();
   EXPECT_EQ(keeper_->retention_held_by(moment_), "");
   pass(2min);
   EXPECT_EQ(keeper_->retention_held_by(moment_), "view load, which waits for feed north");
@@ -977,7 +977,7 @@ TEST_F(ShortenedViewTest, AHoldEndsAfterOneFormerWindowAndOnlyANewPlanBringsItBa
   pass(10min);
   EXPECT_EQ(kept_with({{1, 11, 10min}}), 1min);
   EXPECT_EQ(kept_with({{1, 11, 10min}}), 1min);
-  EXPECT_EQ(kept_with({{1, 12, 10min}}), 1min + 40s);
+  EXPECT_EQ(kept_with({{1, 12, 10min}}), 10min + 20s);
 }
 
 TEST_F(TimekeeperTest, RetentionWaitsForTheMergersHoweverLongTheyTake) {
@@ -1082,9 +1082,10 @@ TEST_F(TimekeeperTest, SubscribersGetTimeForWindowsThatAreRestatedAsTheyAreAbout
   ASSERT_GT(edge, at(9'900));
   restate({edge + 10s, edge + 11s});
   run_for(15s);
-  EXPECT_EQ(marks().expiring_before, edge);
+  keeper_->hear_of_node({.views = moment_.views, .expiring_end = edge + 11s});
+  EXPECT_EQ(marks().kept_from(), edge);
   run_for(15s);
-  EXPECT_GT(marks().expiring_before, edge + 11s);
+  EXPECT_GT(marks().kept_from(), edge + 9s);
 }
 
 TEST_F(TimekeeperTest, ALossReachesBehindTheSealOnlyWhereLateRecordsMayHaveBeenSaved) {

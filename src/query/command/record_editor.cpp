@@ -138,7 +138,7 @@ Task<partition::Limits> RecordEditor::read_limits() const {
   const partition::TableOptions& options = table_->options;
   const partition::WindowEnds window_ends = window::window_ends_of(*catalog, table_->id);
   const bool needs_clock = options.retention || options.allowed_lateness || !window_ends.of_view.empty() ||
-                           has_times_as_versions(*table_);
+                           window_ends.views || has_times_as_versions(*table_);
   Task<partition::ClockReading> reading =
       partition::read_clock(router, table_->colocate_with != 0 ? table_->colocate_with : table_->id);
   partition::ClockReading clock;

@@ -6,6 +6,7 @@
 #include "query/bind/stacked_windows.h"
 #include "query/bind/stored_query.h"
 #include "query/command/command.h"
+#include "query/command/cut_window.h"
 #include "query/command/open_fields.h"
 #include "query/command/publications.h"
 #include "query/command/retention.h"
@@ -232,6 +233,8 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {
     if (option.name == "retention") steps.push_back(give_retention(environment, view, option));
   }
+  if (!catalog::find(environment.catalog->views, view.name))
+    co_await warn_if_window_is_cut(session, *environment.catalog, view);
   co_await change_catalog(session, environment, std::move(steps),
                           create.if_not_exists ? sqlstate::kDuplicateTable : "");
   co_return "CREATE MATERIALIZED VIEW";

@@ -18,6 +18,34 @@ Duration window_size_of(const catalog::ViewDef& view) {
   }
 }
 
+using partition::ViewWindows;
+
+std::optional<WindowSpec> spec_of(const catalog::ViewDef& view) {
+  try {
+    return window_of(view.plan);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+ViewWindows::Divide divider_of(const std::optional<WindowSpec>& spec) {
+  if (!spec) return nullptr;
+  try {
+    return [windows = Windows(*spec)](Timestamp cutoff) {
+      return ViewWindows::Division{windows.last_starting_by(cutoff - 1us),
+                                   windows.first_starting_from(cutoff)};
+    };
+  } catch (const Error&) {
+    return nullptr;
+  }
+}
+
+void add_published(ViewWindows& windows, const catalog::PublicationDef& publication,
+                   const catalog::ViewDef& view) {
+  if (ViewWindows::Divide divide = divider_of(spec_of(view)))
+    windows.of_publication[publication.id] = {std::move(divide), publication.from, publication.retained_from};
+}
+
 using Stacks = std::vector<partition::WindowEnds::Stack>;
 
 void add_stack(Stacks& stacks, const catalog::State& state, const catalog::ViewDef& view,
@@ -64,7 +92,7 @@ class WindowSizes {
   const std::map<partition::TableId, Stacks>& stacks() const { return stacks_; }
 
   partition::ViewDemands demands_on(partition::TableId table, uint64_t catalog_version) const {
-    const auto longest = longest_first_.lower_bound({table, Duration::min(), "", 0});
+    const auto longest = longest_first_.lower_bound({table, Duration::min(), std::nullopt, "", 0});
     if (longest == longest_first_.end() || std::get<0>(*longest) != table) return {catalog_version};
     partition::ViewDemands demands{catalog_version, std::get<std::string>(*longest),
                                    -std::get<Duration>(*longest)};
@@ -74,11 +102,24 @@ class WindowSizes {
     return demands;
   }
 
+  // The longest first.
+  std::map<partition::TableId, ViewWindows> kinds() const {
+    std::map<partition::TableId, ViewWindows> of_table;
+    const Entry* last = nullptr;
+    for (const Entry& entry : longest_first_) {
+      const auto& [table, negated_size, spec, name, id] = entry;
+      if (last == nullptr || std::get<0>(*last) != table || std::get<2>(*last) != spec)
+        of_table[table].kinds.push_back({name, -negated_size, divider_of(spec)});
+      last = &entry;
+    }
+    return of_table;
+  }
+
  private:
-  using Entry = std::tuple<partition::TableId, Duration, std::string, uint32_t>;
+  using Entry = std::tuple<partition::TableId, Duration, std::optional<WindowSpec>, std::string, uint32_t>;
 
   static Entry entry_of(const catalog::ViewDef& view) {
-    return {view.table, -window_size_of(view), view.name, view.id};
+    return {view.table, -window_size_of(view), spec_of(view), view.name, view.id};
   }
 
   void add(const catalog::Views::Ptr& view) {
@@ -144,6 +185,13 @@ partition::WindowEnds window_ends_of(const catalog::State& state, partition::Tab
     const auto view = saved->rollup ? catalog::find(state.views, saved->rollup->view) : nullptr;
     if (view && view->table == table) add_window_ends(ends, *view);
   }
+  ViewWindows windows;
+  for (const auto& [name, publication] : state.publications) {
+    const auto view = catalog::find(state.views, publication->view);
+    if (view->table == table && !catalog::rollup_under(state, *view))
+      add_published(windows, *publication, *view);
+  }
+  if (!windows.of_publication.empty()) ends.views = std::make_shared<ViewWindows>(std::move(windows));
   return ends;
 }
 
@@ -156,6 +204,7 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
     demands[table->id] = sizes.demands_on(table->id, state.version);
   for (const auto& [table, size] : sizes.sizes_on_rollups()) demands[table].size_on_rollups = size;
   for (const auto& [table, stacks] : sizes.stacks()) demands[table].window_ends.stacks = stacks;
+  std::map<partition::TableId, ViewWindows> windows = sizes.kinds();
   for (const auto& [name, table] : state.tables) {
     if (!table->rollup) continue;
     const auto view = catalog::find(state.views, table->rollup->view);
@@ -169,13 +218,18 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
          .from = table->rollup->is_restored ? kBeginningOfTime : kEndOfTime,
          .meaning = table->rollup->meaning,
          .needs_records = !catalog::rollup_under(state, *view)});
+    if (demands[view->table].rollups.back().needs_records)
+      windows[view->table].of_rollup[view->plan_id()] = divider_of(spec_of(*view));
   }
   for (const auto& [name, publication] : state.publications) {
     const auto view = catalog::find(state.views, publication->view);
     const Duration size = catalog::rollup_under(state, *view) ? 0s : window_size_of(*view);
     demands[view->table].publications.push_back(
         {publication->id, name, size, publication->from, publication->hold_max});
+    if (size > 0s) add_published(windows[view->table], *publication, *view);
   }
+  for (auto& [table, of_views] : windows)
+    demands[table].window_ends.views = std::make_shared<ViewWindows>(std::move(of_views));
   for (const auto& [name, table] : state.tables) {
     demands[table->id].options = table->options;
     demands[table->id].meaning = table->meaning;

@@ -234,9 +234,10 @@ class Savers::Saver {
       // That clock may have heard of this catalog first, and passed over the last report.
       repeat_outlived_at_ = std::min(repeat_outlived_at_, context_.runtime.now() + kReportEvery);
     }
+    // A saved window stays for as long as its records are kept for a change that has yet to be sent.
+    const Timestamp kept_from = std::min(input_cutoff(context_, *view_, marks), marks.kept_from());
     const Timestamp offered =
-        std::min({first_whole_end(view_->windows, input_cutoff(context_, *view_, marks)),
-                  hold_.needed_from(marks), surely_due_before()});
+        std::min({first_whole_end(view_->windows, kept_from), hold_.needed_from(marks), surely_due_before()});
     const Timestamp before = erasure_hold_.release(offered, hold_, latest_marks());
     if (before == outlived_before_ && context_.runtime.now() < repeat_outlived_at_) co_return;
     co_await partition::note_outlived(context_.router, saved_in_, before, hold_.catalog_version());

@@ -22,8 +22,8 @@ SourceHold::SourceHold(const catalog::State& state, uint32_t rollup) : catalog_v
 Timestamp SourceHold::needed_from(const partition::ClockState& marks) const {
   Timestamp from = kEndOfTime;
   for (const auto& [plan_id, windows, is_total] : dependents_) {
-    // It waits for pending changes and for subscribers, and no longer retention takes it back.
-    Timestamp fixed_before = marks.cutoff;
+    // It waits for pending changes and for those who send them, and no longer retention takes it back.
+    Timestamp fixed_before = marks.kept_from();
     if (const partition::RollupMark* rollup = marks.rollups.of_view(plan_id)) {
       const partition::SavedWindows& saved = rollup->saved;
       fixed_before =

@@ -17,6 +17,9 @@ struct Required {
   bool is_for_subscriber = false;  // See ReadWindows.
   // They also count the pending changes, as far as those were logged before the watermark was.
   bool counts_pending = false;
+  // The reader is sending the changes after this restatement. It also gets the windows that the cutoff has
+  // passed since those were made, whose records are kept for it.
+  uint32_t sends_after = UINT32_MAX;
 };
 
 class PinnedRead;

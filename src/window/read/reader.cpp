@@ -2,6 +2,7 @@
 
 #include "base/stoppable.h"
 #include "expr/rewrite.h"
+#include "window/definition/cut_window.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/merging/shard_combiner.h"
@@ -175,6 +176,7 @@ Task<> WindowReader::read_marks() {
   if (demands_.required &&
       (marks.seal() < demands_.required->watermark || marks.restatements.done < demands_.required->restated))
     throw Error(sqlstate::kUnavailable, "the table's clock cannot be reached");
+  if (demands_.required) clock_.marks.cutoff = marks.cutoff_for_changes_after(demands_.required->sends_after);
   if (stuck_seal_) clock_.marks.watermark = std::min(*stuck_seal_, marks.seal());
   TimeRange& ends = request_.ends;
   if (request_.finals_only) ends.end = std::min(ends.end, marks.seal() + 1us);
@@ -238,7 +240,7 @@ void WindowReader::note_changes() {
 void WindowReader::find_sources() {
   const partition::ClockState& marks = clock_.marks;
   const Windows& windows = view_->windows;
-  const Timestamp cutoff = input_cutoff(context_, *view_, marks);
+  const Timestamp cutoff = input_cutoff_ = input_cutoff(context_, *view_, marks);
   const Timestamp first_whole = sources_.whole.begin = first_whole_end(windows, cutoff);
   sources_.saved = {kEndOfTime, kEndOfTime};
   if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
@@ -678,6 +680,11 @@ Task<> WindowReader::watch_partitions(Future<Outcome> outcome) const {
 
 std::optional<Error> WindowReader::warning() const {
   return recomputation_.warning().or_else([&] { return left_out_; });
+}
+
+std::string WindowReader::cut_window_warning() const {
+  return warning_of_cut_window(view_->def->name, view_->windows, input_cutoff_, clock_,
+                               context_.router.table(view_->table())->options.retention);
 }
 
 bool WindowReader::is_incomplete() const {

@@ -24,6 +24,7 @@ class WindowReader final : public Reading {
   Task<std::optional<WindowResult>> next() override;
   bool has_ready() const override;
   std::optional<Error> warning() const override;
+  std::string cut_window_warning() const override;
 
   // The next window that has records, though it may have no rows or have failed. Null at the end.
   Task<SharedWindowVersion> next_window_version();
@@ -118,6 +119,7 @@ class WindowReader final : public Reading {
   Stage stage_ = Stage::kUnbegun;
   partition::ClockReading clock_;
   bool clock_is_fresh_ = false;
+  Timestamp input_cutoff_ = kBeginningOfTime;
   Timestamp checked_seal_ = kBeginningOfTime;
   std::optional<Timestamp> stuck_seal_;  // It stands in for the watermark, which a partition does not log.
   std::vector<partition::Change> pending_changes_;  // That the clock did not have when the read began.

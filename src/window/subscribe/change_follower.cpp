@@ -1,5 +1,7 @@
 #include "window/subscribe/change_follower.h"
 
+#include "catalog/model/rollups.h"
+#include "catalog/model/stacked_views.h"
 #include "window/definition/marks.h"
 #include "window/subscribe/history_walk.h"
 
@@ -9,6 +11,12 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 // The windows of one round come due together, and are then read at once. So while any wait, rounds are few.
 constexpr Duration kBusyRoundsEvery = ChangeFollower::kWholePeriod / 4;
+
+// Whether it is a roll-up, or is stacked on one.
+bool shows_saved_windows(const Context& context, const catalog::ViewDef& view) {
+  const std::shared_ptr<const catalog::State> state = context.catalog.state();
+  return catalog::saved_windows_of(*state, view.id) || catalog::rollup_under(*state, view);
+}
 
 }  // namespace
 
@@ -246,6 +254,8 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   reduced.add({kBeginningOfTime + 1us, cursor.former_rows_through + 1us});
   reduced = reduced.within(ends);
   History::Terms terms{number, sender_.sends_rows()};
+  // A saved window has every change from before the cutoff passed it.
+  if (!shows_saved_windows(context_, *view_->def)) terms.sends_after = cursor.restated;
   if (!reduced.empty()) {
     terms.including_empty = sender_.sent_even_if_empty(reduced.hull());
     const TimeRange older{reduced.hull().begin, terms.including_empty.begin};

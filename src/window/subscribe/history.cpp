@@ -20,15 +20,15 @@ History::History(const Context& context, const SharedView& view, Timestamp after
       charge_(context) {
   ++context.runtime.metrics()["window_history_reads_total"];
   // A record can be late for a stacked view's source, and in time for its own first final.
-  reader_->require({through, terms.restated, terms.takes_rows, view->is_stacked()});
+  reader_->require({through, terms.restated, terms.takes_rows, view->is_stacked(), terms.sends_after});
   reader_->use(std::move(subtotals));
   reader_->include_empty(terms.including_empty);
 }
 
 bool History::can_go_on_from(Timestamp after, const Terms& terms) const {
   return !is_abandoned_ && terms.restated <= terms_.restated && (terms_.takes_rows || !terms.takes_rows) &&
-         terms.including_empty == terms_.including_empty && windows_.from() <= after &&
-         (after < windows_.through() || (after == windows_.through() && reader_));
+         terms.including_empty == terms_.including_empty && terms.sends_after >= terms_.sends_after &&
+         windows_.from() <= after && (after < windows_.through() || (after == windows_.through() && reader_));
 }
 
 Task<> History::extend() {

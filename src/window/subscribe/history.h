@@ -15,6 +15,7 @@ class History {
     bool takes_rows = false;  // Its subscribers go on with the mergers' row changes.
     // Windows that end here are included even if they have no records.
     TimeRange including_empty{kEndOfTime, kEndOfTime};
+    uint32_t sends_after = UINT32_MAX;  // As in Required.
   };
 
   // The windows that end after `after` and by `through`.

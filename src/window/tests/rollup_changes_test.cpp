@@ -38,7 +38,11 @@ class RollupChanges : public ClusterTest, public testing::WithParamInterface<int
     for (int second = 0;; ++second, world->run_for(1s)) {
       ASSERT_LT(second, 300);
       const partition::ClockState marks = world->run(partition::read_clock(*router, table->id)).marks;
-      if (marks.rollups.behind(marks.restatements_done(), marks.seal()) == nullptr) return;
+      const auto is_behind = [&](const partition::RollupMark& rollup) {
+        return rollup.needs_records &&
+               (rollup.saved.restated < marks.restatements_done() || rollup.saved.through < marks.seal());
+      };
+      if (std::ranges::none_of(marks.rollups.all(), is_behind)) return;
     }
   }
 

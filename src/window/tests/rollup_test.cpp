@@ -392,7 +392,7 @@ TEST_F(Rollups, ALongerRetentionTakesNoRecordForAWindowThatHasLostOthers) {
 
   // The next window has lost nothing.
   world->run_for(15s);
-  ASSERT_GT(clock().marks.rollups.longest()->saved.through, start + 61s);
+  ASSERT_GT(clock().marks.rollups.all().front().saved.through, start + 61s);
   write(std::vector<Record>{{3, start + 1min}}, {});
   EXPECT_EQ(count("late"), 1);
 }

@@ -107,7 +107,7 @@ void ScanDivider::add_stretches(const partition::Snapshot& snapshot) {
 std::vector<lsm::Part> ScanDivider::wanted_parts(const partition::Snapshot& snapshot) const {
   const lsm::ScanSpec& scan = fragment_.scan;
   const Timestamp end = std::min(scan.time.end, unread_.at(snapshot.partition));
-  const Timestamp begin = std::min(end, std::max(scan.time.begin, snapshot.header.cutoff));
+  const Timestamp begin = std::min(end, std::max(scan.time.begin, snapshot.header.shown_from()));
   std::vector<lsm::Part> parts = lsm::parts_of(snapshot.records, {begin, end});
   std::ranges::sort(parts, std::greater(), [](const lsm::Part& part) { return part.extent.end; });
   const bool seeks_one = has_one_value(scan.bounds, sort_column_);

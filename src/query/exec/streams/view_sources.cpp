@@ -69,6 +69,10 @@ class ViewStream : public Stream {
     if (const std::optional<Error> missing = reading_->warning(); missing && !std::exchange(warned_, true)) {
       run_.warn(Error(code::kWarning, "the result is incomplete: {}", missing->message()));
     }
+    if (windows_read_ == 1) {
+      if (const std::string cut = reading_->cut_window_warning(); !cut.empty())
+        run_.warn(Error(code::kWarning, "{}", cut));
+    }
     if (!result) co_return std::nullopt;
     result->rows.columns.resize(view_->columns.size());
     add_constant(result->rows, expr::text(name_of(result->status)));
