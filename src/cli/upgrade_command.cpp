@@ -7,6 +7,7 @@
 #include "catalog/replication/client.h"
 #include "cli/client.h"
 #include "cli/command.h"
+#include "node/secret.h"
 #include "node/survey.h"
 #include "upgrade/consequences.h"
 
@@ -37,9 +38,8 @@ void print_progress(const catalog::State& state) {
   }
 }
 
-// Lists what finalizing changes for the things that the cluster has. Throws unless the operator consents.
-void ask_for_consent(const catalog::State& state, bool has_consented) {
-  const std::vector<std::string> consequences = upgrade::consequences_of_finalizing(state);
+// Lists what finalizing changes. Throws unless the operator consents.
+void ask_for_consent(const std::vector<std::string>& consequences, bool has_consented) {
   for (const std::string& consequence : consequences) fmt::print("{}\n", consequence);
   if (consequences.empty() || has_consented) return;
   if (::isatty(STDIN_FILENO) != 0) {
@@ -60,7 +60,12 @@ Task<> finalize(Client& client, const node::Survey& survey, bool has_consented) 
     }
     layout = std::max(layout, node.program.newest_layout);
   }
-  if (survey.state.common_layout() > survey.state.layout) ask_for_consent(survey.state, has_consented);
+  if (survey.state.common_layout() > survey.state.layout) {
+    std::vector<std::string> consequences = upgrade::consequences_of_finalizing(survey.state);
+    if (auto for_clients = co_await node::consequence_of_new_secret(client.rpc, survey.state))
+      consequences.push_back(std::move(*for_clients));
+    ask_for_consent(consequences, has_consented);
+  }
   co_await catalog::administer(client.rpc, client.seeds, {catalog::FinalizeUpgrade{layout}});
   fmt::print("The cluster writes layout {}.\n", layout);
 }
