@@ -85,6 +85,8 @@ def test_a_share_that_0_5_1_kept_goes_only_with_consent(make_cluster: Callable[.
     customers = with_expired_total(cluster)
     table = customers.table
     customers.erase(3)
+    customers.sql("VACUUM $t")  # An erasure that the totals' savers have yet to pass goes by the new rule.
+    assert totals(customers) == [15, 15, 15]
     cluster.run("backup", tmp_path)
     for node in cluster.nodes:
         node.program = None

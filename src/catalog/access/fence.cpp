@@ -134,8 +134,8 @@ Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionI
 Task<> restate_erased_windows(partition::Router& router, const State& state, partition::TableId table) {
   const partition::ClockState marks = (co_await partition::read_clock(router, table)).marks;
   if (marks.restatements.erased_windows.entries.empty() && !has_restored_windows(state, table)) co_return;
-  co_await partition::note_erased_windows(router, table, {.end = marks.retained_from()},
-                                          {kEndOfTime, kEndOfTime});
+  co_await partition::note_erased_windows(router, table, {kEndOfTime, kEndOfTime},
+                                          {.end = marks.retained_from()});
 }
 
 Task<> await_drop(partition::Router& router, partition::TablePtr table, std::shared_ptr<const State> state) {

@@ -36,10 +36,10 @@ catalog::Step step_for(const Environment& environment, const catalog::ViewDef& v
   if (option.name == "retention") {
     administered_table(environment, view);
     if (option.value) return give_retention(environment, view, option);
-    // It has all the table's totals computed again, which takes the erased shares that 0.5.1 left in them.
-    if (view.source != 0 && catalog::saved_windows_of(*environment.catalog, view.id) &&
-        !window::saved_totals(*environment.catalog, view.table).empty())
-      refuse_until_finalized("resetting the retention of a view on a view, beside saved totals,");
+    // Such a total may still have erased shares that 0.5.1 left in it.
+    if (catalog::saved_windows_of(*environment.catalog, view.id) &&
+        window::is_total(*environment.catalog, view))
+      refuse_until_finalized("resetting the retention of a total over a roll-up by the key");
     return catalog::ResetRetention{view.id};
   }
   environment.require(Right::kOwn, view.id, view.name);

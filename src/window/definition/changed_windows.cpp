@@ -35,10 +35,12 @@ void add(ChangedWindows& changed, const View& view, Change change, Cause cause, 
                                change.removes || view.is_stacked()});
 }
 
-// Whether it shows saved windows that a change can miss while their records expire. Only a dimension's can.
+// Whether its saved windows can come to differ from what subscribers were led to read. A dimension's change
+// can miss them while their records expire. For totals, see export/unheard_changes.h.
 bool may_revert(const catalog::State& state, const catalog::ViewDef& view) {
-  return !view.dimensions.empty() &&
-         (catalog::saved_windows_of(state, view.id) || catalog::rollup_under(state, view));
+  return (!view.dimensions.empty() &&
+          (catalog::saved_windows_of(state, view.id) || catalog::rollup_under(state, view))) ||
+         is_total(state, view);
 }
 
 // The histories of saved rows that this copy follows. A roll-up by the key has lost the erased rows already,

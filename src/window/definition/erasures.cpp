@@ -25,11 +25,10 @@ bool is_total(const catalog::State& state, const catalog::ViewDef& view) {
   return view.source != 0 && shows_erasable_windows(state, view) && !is_grouped_by_hash_key(state, view);
 }
 
-std::vector<std::string> saved_totals(const catalog::State& state, std::optional<partition::TableId> table) {
+std::vector<std::string> saved_totals(const catalog::State& state) {
   std::vector<std::string> names;
   for (const auto& [name, view] : state.views) {
-    if (view->source == 0 || view->table != table.value_or(view->table)) continue;
-    if (catalog::saved_windows_of(state, view->id) && is_total(state, *view)) names.push_back(name);
+    if (is_total(state, *view) && catalog::saved_windows_of(state, view->id)) names.push_back(name);
   }
   return names;
 }

@@ -11,8 +11,7 @@ bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef&
 // An erasure lowers its windows for as long as its source has their rows, even if the records have expired.
 bool is_total(const catalog::State& state, const catalog::ViewDef& view);
 // The names of the totals that are roll-ups. In 0.5.1 an erasure left their expired windows as they were.
-std::vector<std::string> saved_totals(const catalog::State& state,
-                                      std::optional<partition::TableId> table = {});
+std::vector<std::string> saved_totals(const catalog::State& state);
 
 // Whether taking the keys' rows from its saved windows is all that an erasure needs. In a top of another
 // view's rows it is not, since another key takes the erased one's place.

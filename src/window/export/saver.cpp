@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/finalized.h"
 #include "base/handle.h"
 #include "base/unexpected.h"
 #include "catalog/model/stacked_views.h"
@@ -198,7 +199,7 @@ class Savers::Saver {
     if (changes_ && changes_->after() != saved_.restated) changes_ = nullptr;
     const Timestamp computable_from = input_cutoff(context_, *view_, marks);
     if (saved_.restated < marks.restatements_done()) co_await follow_restatements(marks);
-    if (saved_.restated == marks.restatements_done()) computable_from_ = computable_from;
+    if (saved_.restated == marks.restatements_done() && is_finalized()) computable_from_ = computable_from;
     if (!written_) {
       written_ = co_await find_written_windows(context_, view_, saved_in_);
       if (saved_.through > kBeginningOfTime) co_await report(saved_);
@@ -484,12 +485,12 @@ class Savers::Saver {
   // Reports that the windows through `through` have the restatements of `marks`. Where a total may now differ
   // from what its subscribers have read, the clock is first asked to have them read it again.
   Task<> report_followed(Timestamp through, const ClockState& marks) {
-    const TimeRange expired{computable_from_, input_cutoff(context_, *view_, marks)};
     const std::optional<TimeRange> times =
-        find_unheard_changes(*context_.catalog.state(), *view_, marks, saved_.restated, expired);
+        find_unheard_changes(*context_.catalog.state(), *view_, marks, saved_.restated, computable_from_,
+                             input_cutoff(context_, *view_, marks));
     if (times && saved_.through > kBeginningOfTime)
-      co_await partition::note_erased_windows(context_.router, view_->table(), *times,
-                                              {kEndOfTime, kEndOfTime});
+      co_await partition::note_erased_windows(context_.router, view_->table(), {kEndOfTime, kEndOfTime},
+                                              *times);
     co_await report({marks.restatements.done, through});
   }
 
@@ -514,9 +515,9 @@ class Savers::Saver {
   ErasureHold erasure_hold_;
   std::shared_ptr<const Subtotals> subtotals_;
   SavedWindows saved_;
-  Timestamp computable_from_ =
-      kBeginningOfTime;               // input_cutoff() was no earlier at the restatement `saved_` has.
-  std::optional<TimeRange> written_;  // As in RollupMark.
+  // input_cutoff() when it had last saved every restatement. Nothing while a node of 0.5.1 may run.
+  std::optional<Timestamp> computable_from_;
+  std::optional<TimeRange> written_;               // As in RollupMark.
   std::unique_ptr<CollectedChanges> changes_;      // Since those were saved. It may be null.
   TimeRange unconverted_{kEndOfTime, kEndOfTime};  // Windows that end here may be of an earlier release.
   Rewriting wanted_;

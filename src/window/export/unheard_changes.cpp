@@ -9,14 +9,6 @@
 namespace millrace::window {
 namespace {
 
-// Their source has expired before the saver got to an erasure, so they have gone back to how they were saved.
-// `lost` has the ends of the windows whose source has expired meanwhile.
-std::optional<TimeRange> reverted_times(const ChangedWindows& changed, TimeRange lost) {
-  const EndSet reverted = changed.ends(ChangedWindows::kSavedRows).within(lost);
-  if (reverted.empty() || is_empty(changed.windows->trimmed(reverted.hull()))) return std::nullopt;
-  return changed.windows->covered_by(reverted.hull());
-}
-
 // A history that has been folded names changes from before `restated` again, so those windows were computed
 // once more. That took any erased share that 0.5.1 had left in them, which it did only in the `expired` time.
 std::optional<TimeRange> repeated_times(const partition::RestatementLog& log, uint32_t restated,
@@ -41,16 +33,23 @@ std::optional<TimeRange> repeated_times(const partition::RestatementLog& log, ui
 
 std::optional<TimeRange> find_unheard_changes(const catalog::State& state, const View& view,
                                               const partition::ClockState& marks, uint32_t restated,
-                                              TimeRange expired) {
+                                              std::optional<Timestamp> former_cutoff, Timestamp cutoff) {
   const partition::RestatementLog& log = marks.restatements;
   if (!view.is_stacked() ||
       (log.erased_windows.entries.empty() && !catalog::has_restored_windows(state, view.table())) ||
       !is_total(state, *view.def))
     return std::nullopt;
-  std::optional<TimeRange> times = reverted_times(
-      changed_windows(state, view, marks, {restated, log.done}, Copy::kSaved),
-      {first_whole_end(view.windows, expired.begin), first_whole_end(view.windows, expired.end)});
-  widen(times, repeated_times(log, restated, {expired.end, marks.cutoff}));
+  // Where the source has expired before the saver got to an erasure, the total has gone back to how it was
+  // saved.
+  const TimeRange doubted = former_cutoff ? TimeRange{first_whole_end(view.windows, *former_cutoff),
+                                                      first_whole_end(view.windows, cutoff)}
+                                          : TimeRange();
+  const EndSet erased = changed_windows(state, view, marks, {restated, log.done}, Copy::kSaved)
+                            .ends(ChangedWindows::kSavedRows)
+                            .within(doubted);
+  std::optional<TimeRange> times = repeated_times(log, restated, {cutoff, marks.cutoff});
+  if (!erased.empty() && !is_empty(view.windows.trimmed(erased.hull())))
+    widen(times, view.windows.covered_by(erased.hull()));
   return times;
 }
 

@@ -147,9 +147,14 @@ TEST_F(Changed, SubscribersReadATotalAgainIfItsSourceExpiredBeforeItSavedAnErasu
   const SharedView total = add({}, add({"meter"}));
   marks_.cutoff = at(90);
   note(log_.erased_windows, 1, {{at(0), at(90)}, at(100)});
-  EXPECT_EQ(find_unheard_changes(state_, *total, marks_, 0, {at(10), at(25)}), (TimeRange{at(10), at(30)}));
-  EXPECT_FALSE(find_unheard_changes(state_, *total, marks_, 0, {at(25), at(25)}));
-  EXPECT_FALSE(find_unheard_changes(state_, *total, marks_, 1, {at(10), at(25)}));
+  EXPECT_EQ(find_unheard_changes(state_, *total, marks_, 0, at(10), at(25)), (TimeRange{at(10), at(30)}));
+  EXPECT_FALSE(find_unheard_changes(state_, *total, marks_, 0, at(25), at(25)));
+  EXPECT_FALSE(find_unheard_changes(state_, *total, marks_, 1, at(10), at(25)));
+  EXPECT_EQ(find_unheard_changes(state_, *total, marks_, 0, std::nullopt, at(0)), (TimeRange{at(0), at(90)}));
+
+  note(log_.cut_windows, 2, {{at(10), at(30)}, at(100)});
+  EXPECT_THAT(ends(total, {1}, Copy::kSent), ElementsAre(20, 30));
+  EXPECT_THAT(ends(total, {1}, Copy::kSaved), IsEmpty());
 }
 
 TEST_F(Changed, SubscribersReadATotalAgainIfAFoldedHistoryHadItComputedOnceMore) {
@@ -157,10 +162,10 @@ TEST_F(Changed, SubscribersReadATotalAgainIfAFoldedHistoryHadItComputedOnceMore)
   marks_.cutoff = at(90);
   note(log_.erased_windows, 1, {{at(0), at(50)}, at(100)});
   log_.changes.entries = {{.first = 2, .last = 6, .changes = {{{at(40), at(95)}, at(100)}}}};
-  EXPECT_EQ(find_unheard_changes(state_, *total, marks_, 4, {at(0), at(0)}), (TimeRange{at(40), at(90)}));
-  EXPECT_FALSE(find_unheard_changes(state_, *total, marks_, 6, {at(0), at(0)}));
+  EXPECT_EQ(find_unheard_changes(state_, *total, marks_, 4, at(0), at(0)), (TimeRange{at(40), at(90)}));
+  EXPECT_FALSE(find_unheard_changes(state_, *total, marks_, 6, at(0), at(0)));
   note(log_.erased_windows, 7, {{at(0), at(90)}, at(100)});
-  EXPECT_FALSE(find_unheard_changes(state_, *total, marks_, 4, {at(0), at(0)}));
+  EXPECT_FALSE(find_unheard_changes(state_, *total, marks_, 4, at(0), at(0)));
 }
 
 }  // namespace
