@@ -45,4 +45,18 @@ If the two differ, it reads again at a pin. It still uses saved windows then, pa
 - A saver that reads some groups of a saved window again does not compare the colocated share with that of the other groups, unless records can move between them. Each group has one state, and the next restatement brings the others there. Computing the whole window instead would rewrite a month of every meter at each change.
 - A leader that is lost during a pinned read makes it start again.
 
-FIGURES
+## What it costs
+
+The runs were `bench hub --meters 70000 --speed 3 --nodes 3 --queries 200 --subscribers 100 --seconds 35 --history-seconds 120`, which has 40 moves a second. They had four cores of a machine that was saturated by compilers, so the processor times say little. No answer was wrong.
+
+| build | provisional rows | CPU-seconds | median final | windows recomputed |
+|---|---|---|---|---|
+| 0.5.1, twice | 292,000 and 273,000 | 59 and 69 | 140 and 144 ms | 14 and 14 |
+| The first, twice | 226,000 and 174,000 | 69 and 68 | 217 and 169 ms | 20 and 28 |
+| The last, once | 275,000 | 73 | 280 ms | 32 |
+
+Counters showed why the first lost revisions. After each erasure, leaders read the open records anew for each shard, so the shards seldom had the same corrections. Those pulls now meet, and share one snapshot.
+Shards also align to the snapshots that their open panes came from, and a restatement's round gives a revision a head start. Those two were not measured alone.
+
+About one window in 25 still skips a revision, because a seal has passed the refresh. Refreshing again at once was written and dropped, since leaders would give the same recent panes in a loop.
+The last build scanned a third more records than 0.5.1, probably because readers now meet shards that are at different points of an alignment. That needs measuring on a quiet machine.
