@@ -134,7 +134,8 @@ def erase_before(customers: Customers, time: str) -> None:
 def test_an_erasure_needs_before_until_the_time_is_confirmed(make_cluster: Callable[..., Cluster]) -> None:
     customers = after_an_outage(make_cluster())
     backlog = [record(1, 0) | {"ts": in_minutes(minutes)} for minutes in (60, 120)]
-    assert customers.send(backlog) == {"saved": 2}
+    # They are from the future until the partition's leader has heard of the leap too.
+    eventually(lambda: customers.send(backlog) == {"saved": 2})
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="confirm_time"):
         customers.erase(1)
     erase_before(customers, in_minutes(90))
