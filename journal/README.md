@@ -5,15 +5,18 @@ Each file here records one design decision: the problem, the options that were t
 Entries use the names that the code had when they were written.
 
 - [The console says only what it knows](a-console-that-tells-the-truth.md)
+- [The reserve is allocated, and not just left free](allocated-reserve.md)
 - [Rows set aside are deduplicated when read](aside-without-identity.md)
-- [The audit log](audit-log.md)
 - [The audit row is saved before the change](audit-before-the-change.md)
+- [The audit log](audit-log.md)
 - [A backup is the stored files and the end of the log](backup.md)
+- [A backup stands for the moment at which it began](backups-as-one-moment.md)
 - [The baseline](baseline.md)
 - [The benchmark's design](benchmark.md)
-- [Background work names the errors that it expects](dropped-errors.md)
 - [Buckets and shared tasks](buckets-and-shared-tasks.md)
 - [The catalog and placement](catalog.md)
+- [Work that falls behind makes no more](catching-up.md)
+- [One function says which windows have changed](changed-windows.md)
 - [Cheap queries first](cheap-queries-first.md)
 - [Making any set of views cheap](cheap-views.md)
 - [Windows that are closed on the right](closed-windows.md)
@@ -27,20 +30,28 @@ Entries use the names that the code had when they were written.
 - [DEFAULT and varchar(n) in stream tables](defaults-and-lengths-in-stream-tables.md)
 - [Late records travel as delta panes](delta-panes.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
-- [An erasure is a rule first, and a receipt later](erasure.md)
+- [Background work names the errors that it expects, and a broken invariant still ends the node](dropped-errors.md)
+- [An edit has an identity](edit-identities.md)
 - [An erasure takes its place among the changes](erasure-in-order.md)
+- [An erasure is a rule first, and a receipt later](erasure.md)
 - [Months, a top N, filters and replacing a view](everyday-views.md)
 - [Expressions and aggregate states](expressions.md)
 - [The fault run on real processes](fault-run.md)
-- [A short first final is wrong on any table](holds-on-every-table.md)
 - [Figures from before 0.3.0](figures-of-0.2.0.md)
 - [An upload's first values win](first-values-win.md)
+- [A view's window edges never change](fixed-window-edges.md)
 - [What a flush, a merge and a copy cost](flush-and-merge.md)
 - [Readers and subscribers follow changes, and no final waits for one](following-changes.md)
+- [Whoever allocates makes the room](free-pages.md)
 - [One leader for each set of replicas](gathered-leaders.md)
+- [Only a generated secret is taken](generated-secrets.md)
 - [Corrected rows are hidden by tombstones](hiding-corrected-rows.md)
+- [The watermark passes no running write](holds-by-known-rows.md)
+- [A short first final is wrong on any table](holds-on-every-table.md)
 - [Each recovery begins a new incarnation](incarnations.md)
 - [Joins as attributes](joins-as-attributes.md)
+- [AS_OF can be closed on the right](joins-closed-on-the-right.md)
+- [Judging a changed record again](judging-again.md)
 - [Sharing librdkafka's clients, and reading a backlog once](kafka-clients.md)
 - [Avro, Protobuf and transforms](kafka-formats.md)
 - [Knowing which Kafka log an offset counts in](kafka-landmarks.md)
@@ -51,35 +62,43 @@ Entries use the names that the code had when they were written.
 - [Late finals, run again for 0.5.1](late-finals-run-again.md)
 - [Late records are ordinary rows, and a restatement moves nothing](late-records.md)
 - [Looking up and storing late rows](late-rows-on-disk.md)
+- [Layout 8 runs beside 0.5.1 alone](layout-8.md)
 - [Ordered folders, ordinary names, and checks that run side by side](layout-and-ci.md)
 - [Leadership by load](leaders-by-load.md)
 - [A voter is a node and a lineage](lineages.md)
 - [From socket to log to reply](links-and-beats.md)
 - [Losing a zone, and the busiest node](losing-a-zone.md)
 - [0.5.0 on separate machines](machines-for-0.5.0.md)
+- [Memory that grows with the number of statements](memory-of-many.md)
 - [Mergers that a failure cannot multiply](mergers.md)
-- [Shards that agree](shards-that-agree.md)
 - [Metrics by table, and the console's lists](metrics-and-console-lists.md)
 - [One event loop a node, with workers beside it](one-loop-and-workers.md)
 - [One SQL text has one meaning](one-meaning.md)
+- [Every feature on one table in the fault run](one-table-in-the-fault-run.md)
+- [All features on one simulated table](one-table-simulation.md)
+- [A result joins one version of each dimension](one-version-of-a-dimension.md)
+- [Six faults that no peer survives are limits of the promises](outside-the-fault-model.md)
 - [Past the peak](overload.md)
 - [Pacing writes by their flushes](pacing.md)
 - [Calls go around a broken link](partial-cuts.md)
 - [A released layout is pinned as text](pinned-layouts.md)
 - [Reading through postgres_fdw](postgres-fdw.md)
 - [Checking the promises about late records](promise-check-of-late-records.md)
+- [Two modes for a Kafka publication](publication-modes.md)
 - [Publications](publications.md)
+- [`purged` means that no reader and no table has the key](purged-means-no-reader.md)
 - [Query plans](query-plans.md)
 - [Records are cut first, and parsed a column at a time](readers.md)
+- [Receipts outlive their table](receipts-outlive-tables.md)
 - [Fewer events: relays, leaders and groups](relays-and-leaders.md)
 - [Faults found by rereading the manual's caveats](release-review.md)
 - [Raft on one shared log](replication.md)
 - [A request is judged as of the pause that it outlived](requests-and-pauses.md)
 - [Tables that rest](resting-tables.md)
+- [A restore refuses or waits, and never guesses at erasures](restores-refuse-or-wait.md)
 - [A restore changes nothing that it can keep](restores.md)
-- [A backup stands for the moment at which it began](backups-as-one-moment.md)
-- [Receipts outlive their table](receipts-outlive-tables.md)
 - [What the table clock must take back](retention-and-loss.md)
+- [The boundary of retention](retention-boundary.md)
 - [Retention waits for reports](retention-holds.md)
 - [Rights go by what a change does](rights-by-effect.md)
 - [Taking a right away](rights.md)
@@ -98,48 +117,44 @@ Entries use the names that the code had when they were written.
 - [Seeks for lists of keys](seeks-for-lists-of-keys.md)
 - [The SQL and HTTP ports](server.md)
 - [Settled totals](settled-totals.md)
+- [Shards that agree](shards-that-agree.md)
 - [One hold on the watermark](simpler-holds.md)
 - [Costs in the simulation](simulated-costs.md)
 - [The whole-cluster simulation](simulation.md)
 - [A small dimension is a table with one partition, which readers fetch](small-dimensions.md)
 - [Clients and name servers that stall](stalled-clients.md)
 - [Stalls that were seen once, on machines that are gone](stalls-seen-once.md)
+- [The pass of the repeated hour is stated, not inferred](stated-passes.md)
 - [A time without an offset needs a stated zone](stated-zones.md)
 - [UPDATE, DELETE and ON CONFLICT on stream tables](statements-that-change-records.md)
 - [Storage](storage.md)
 - [Old records answer from summaries](summaries.md)
 - [The table clock commits conclusions, not reports](table-clock.md)
 - [string_agg, renaming, defaults and lengths](table-definitions.md)
+- [One table of holds, and a cutoff that goes before the deletion](table-of-holds.md)
+- [A table's zone places stored times, and no more](table-zone.md)
 - [Taking over on workers](takeover.md)
 - [Tests that fail now and then were provoked with stalls](tests-under-stalls.md)
 - [Planning and carrying thousands of views](thousands-of-views.md)
 - [The cluster's time is an interval](time-as-an-interval.md)
 - [Drops leave tombstones](tombstones.md)
 - [When views outrun the processors](too-many-views.md)
-- [Work that falls behind makes no more](catching-up.md)
+- [Totals follow their sources](totals-follow-their-sources.md)
 - [Transactions over the catalog](transactions.md)
+- [An error's code says what happened](truthful-errors.md)
 - [Input that can be read in two ways](unclear-input.md)
 - [Memory that nothing counted: uploads in flight, and lists of changed groups](uploads-in-flight.md)
-- [Whoever allocates makes the room](free-pages.md)
-- [Memory that grows with the number of statements](memory-of-many.md)
 - [Reading and printing values](value-formats.md)
 - [A view on a view is recomputed from its source's rows](views-on-views.md)
 - [Standing queries](views.md)
 - [What counts against a caller's patience](waiting-for-partitions.md)
 - [Text is cut in runs and read by the vector, and no odd input may lose by the frames](ways-in.md)
 - [What a scan still costs](what-a-scan-still-costs.md)
-- [The boundary of retention](retention-boundary.md)
 - [What cannot be confirmed is refused](what-cannot-be-confirmed.md)
 - [What followers keep](what-followers-keep.md)
+- [What receivers hold](what-receivers-hold.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
 - [What the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md)
 - [A witness outside the machine](witness-outside.md)
 - [The write path: where a record's time goes](write-path.md)
-- [A table's zone places stored times, and no more](table-zone.md)
-- [An error's code says what happened](truthful-errors.md)
-- [Judging a changed record again](judging-again.md)
-- [An edit has an identity](edit-identities.md)
-- [What receivers hold](what-receivers-hold.md)
 - [When most clocks are wrong](wrong-clocks.md)
-- [Every feature on one table in the fault run](one-table-in-the-fault-run.md)
-- [All features on one simulated table](one-table-simulation.md)
