@@ -6,6 +6,7 @@ from contextlib import closing
 from datetime import datetime, timedelta, timezone
 from zoneinfo import ZoneInfo
 
+import psycopg
 import pytest
 
 from harness.changing_broker import ChangingBroker
@@ -63,6 +64,8 @@ def test_a_transform_states_the_pass_of_what_was_set_aside(topic: ChangingTopic,
     log = read_night(topic, per_message)
     refresh(topic, log, WITH_OFFSETS % "")
     assert stored(topic) == NIGHT
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="takes no repeated_hour"):
+        topic.alter("SET (repeated_hour = first)")
     topic.unsubscribe()
     topic.broker.offsets.clear()  # All is read once more, by the rules that it had.
     topic.subscribe("earliest")

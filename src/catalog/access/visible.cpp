@@ -15,7 +15,8 @@ void show_zones_of_sources(const State& state, State& shown) {
   for (const auto& [name, source] : state.sources) {
     SourceDef outline{source->id, name, source->table};
     if (source->options.contains("zone")) outline.options["zone"] = source->options.at("zone");
-    if (source->options.contains("transform")) outline.options["transform"] = "";
+    if (source->options.contains("transform") && !source->options.at("transform").empty())
+      outline.options["transform"] = "(hidden)";
     put(shown.sources, std::move(outline));
   }
 }

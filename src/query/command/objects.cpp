@@ -177,6 +177,9 @@ Task<std::string> alter_source(SessionState& session, Binder& binder,
   if (const auto before = catalog::find(binder.environment.catalog->sources, change.name);
       before && session.engine.check_source) {
     catalog::SourceDef altered = with_options(*before, change);
+    if (change.options.contains("repeated_hour") && altered.options.contains("transform") &&
+        !altered.options.at("transform").empty())
+      throw Error(sqlstate::kInvalidParameter, "a transform takes no repeated_hour; have it add the offset");
     session.engine.check_source(altered, *binder.environment.catalog);
     if (changes_reading(*binder.environment.catalog, *before, altered)) co_await pause.begin({change.name});
   }
