@@ -11,8 +11,11 @@ A consumer that reads records before its windows, such as a join to the previous
 
 The table keeps no state. It is made afresh from the clock's record, so a failover changes nothing. Names are made only when asked for, since a table can have hundreds of roll-ups.
 
+The review had hoped to save 300 lines. With the fixes below, the program gained 903 and lost 322.
+
 **It first ran beside the old rules** ([the patch](patches/holds-beside-the-old-rules.patch)), which stopped the simulation at any difference in how far records fall due or the cutoff may go.
-SHADOW
+In 1,000 seeds the two agreed on 34,299 steps of what falls due, and on 236,785 of the cutoff. In 403 more the table went further, all on tables with several roll-ups: the old rules took the longest roll-up's window for a change that any of them lacked.
+The first comparison stopped two seeds, because the old rules let go of a finished wait only in their next round. It agreed once it allowed for that.
 The comparison leaves out the rules that were changed on purpose, which follow.
 
 ## Sending a change of a window that is expiring

@@ -333,7 +333,8 @@ class Clerk(Inspector):
                 return False
             due = self.random.randint(first + 1, last) * HOUR_MS
             self.grid.expiring_before = due + HOUR_MS
-            self.insist(f"ALTER TABLE metered SET (retention = '{(now_ms() - due) // 1000 - 60} seconds')")
+            # It ends within an hour, so that the hour which it cuts keeps some records.
+            self.insist(f"ALTER TABLE metered SET (retention = '{(now_ms() - due) // 1000 - 1200} seconds')")
         elif self.retained_from() > self.grid.retained_from:
             self.insist("ALTER TABLE metered SET (retention = '40 years')")
             self.grid.expire(self.retained_from())
