@@ -12,7 +12,7 @@ class PurgeTest : public StatementTest {
     for (const std::string table : {"t", "other"}) {
       run({"CREATE TABLE " + table +
                " (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = 2)",
-           "INSERT INTO " + table + " SELECT g, '2026-01-01Z' FROM generate_series(1, 3) g"});
+           "INSERT INTO " + table + " SELECT g, '2025-12-31Z' FROM generate_series(1, 3) g"});
     }
   }
 
@@ -87,9 +87,10 @@ TEST_F(PurgeTest, AVacuumWaitsForAStatementThatIsOlderThanTheErasure) {
 }
 
 TEST_F(PurgeTest, AnErasureOutlastsTheDropOfARollUp) {
-  run({roll_up("kept"), "INSERT INTO t SELECT g, '2026-01-01Z' FROM generate_series(4, 40) g",
+  run({roll_up("kept"), "INSERT INTO t SELECT g, '2025-12-31Z' FROM generate_series(4, 40) g",
        "CALL seal('t', now())", "ALTER TABLE t SET (retention = '1 minute')"});
-  while (cluster.sql("SELECT count(*) FROM t") != Lines{"0"}) cluster.world.run_for(10s);
+  cluster.world.run_for(2min);
+  ASSERT_THAT(cluster.sql("SELECT count(*) FROM t"), ElementsAre("0"));
   int id = 0;
   drop_amid(
       {roll_up("scratch")}, [&] { return fmt::format(R"(CALL erase('t', '{{"id": {}}}'))", ++id); },
