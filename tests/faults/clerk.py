@@ -292,6 +292,9 @@ class Clerk(Inspector):
         return True
 
     def erase(self, meter: int, before: float) -> bool:
+        """Not while the meter has records that may be going: the windows that have lost theirs stay."""
+        if any(ts < self.grid.expiring_before for ts in self.grid.tables["metered"][meter]):
+            return False
         bound = f", before => '{time_text(int(before))}'" if before < math.inf else ""
         call = f"CALL erase('metered', '{json.dumps({'id': meter})}'{bound})"
         if is_repeated := self.attempt(self.any_node(), call) is None:
