@@ -83,6 +83,9 @@ class Reckoning {
   }
 
   Counts counts_erasure(const Erasure& erasure, Timestamp time) const {
+    // No change is computed for a window that has lost records, so it never loses only the stored ones.
+    if (rollup_ == nullptr && !view_.is_ad_hoc && start_ < model_.off_disk_before(erasure.sent_at))
+      return Counts::kNo;
     if (rollup_ == nullptr || !view_.by_meter || rollup_->joins_groups)
       return counts_for_record(erasure, time);
     // A window without records that `before` cuts had no row of the key, and it gets none.
