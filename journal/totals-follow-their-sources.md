@@ -25,7 +25,9 @@ The remedy as it was proposed had a gap. A read lowers the total at once, from t
 | An erasure passes over the windows that are due | The saver may still compute them for an earlier one, and take the later one in unheard |
 | **Windows wait for the erasures from before they were offered to retention, and subscribers are told of the rest** | Chosen. The table's own records are held in the same way |
 
-So a total misses an erasure only if its source's window was within about ten minutes of expiring, and goes before the total is saved. This takes about 110 lines.
+This takes about 110 lines. By itself it left a wrong answer: a total missed an erasure if its source's windows had been offered already, though `erase` named it as lowered ([totals-5](bugs/totals-5-lowered-total-goes-back-up.md)).
+So the first option is used after all, but only for those erasures. The call holds the source's retention anyway, and now keeps that hold until the total is saved.
+An exact rule without any wait would need a second cutoff for saved windows, behind which only savers read. That was not built.
 
 ## What 0.5.1 has left
 

@@ -17,6 +17,7 @@
 #include "window/definition/stacking.h"
 #include "window/export/compaction.h"
 #include "window/export/frozen_windows.h"
+#include "window/export/source_hold.h"
 
 namespace millrace::erasure {
 namespace {
@@ -172,6 +173,7 @@ class Erasure {
 
   Task<> finish_in_views(Timestamp earliest) {
     co_await step([this] { return follow_in_views(); });
+    co_await step([this] { return note_totals_with_due_sources(); });
     const bool was_held = co_await release();
     if (!was_held && !rollups_of(*state_, table_->id).empty()) co_await judge_again();
     warn_of_frozen(earliest);
@@ -231,6 +233,30 @@ class Erasure {
   Timestamp end_of_blanked(const catalog::ViewDef& view) const {
     const window::Windows windows(window::window_of(view.plan));
     return std::min(erase_.before + 1us, window::first_whole_end(windows, restated_from_));
+  }
+
+  // A source's windows wait for its totals to save this erasure, unless they were offered to retention
+  // before. Then only this call holds them, and a total that reads have seen lowered would go back up once
+  // they are gone.
+  Task<> note_totals_with_due_sources() {
+    if (lowered_from_.empty()) co_return;
+    const partition::ClockReading clock = co_await partition::read_clock(router_, table_->id);
+    for (const auto& [total, saved_in] : rollups_of(*state_, table_->id)) {
+      if (!lowered_from_.contains(total->id)) continue;
+      const catalog::Views::Ptr source = catalog::rollup_under(*state_, *total);
+      if (!source) continue;
+      const partition::TablePtr source_saved_in = catalog::saved_windows_of(*state_, source->id);
+      const Timestamp due_before = window::soon_due_before(*source_saved_in, clock);
+      if (due_before <= lowered_from_[total->id]) continue;
+      const Timestamp first_end = co_await window::first_saved_end(router_, source_saved_in->id);
+      if (first_end == kEndOfTime) continue;
+      // The total's first window that has rows to lose needs all of the source's from its start.
+      const TimeRange with_rows =
+          window::Windows(window::window_of(total->plan)).first_ending_after(first_end - 1us);
+      const Timestamp needed_from = std::max(with_rows.begin, lowered_from_[total->id]);
+      if (window::Windows(window::window_of(source->plan)).first_ending_after(needed_from).end < due_before)
+        note_recomputed(*total);
+    }
   }
 
   // Whether retention has stood still.
@@ -394,7 +420,7 @@ class Erasure {
   partition::ClockState marks_;
   Timestamp restated_from_ = kBeginningOfTime;  // Saved windows that start earlier do not follow the records.
   bool is_cutting_ = false;                     // One of those, in a roll-up by the key.
-  // The roll-ups that need their sources' saved windows for that, each after those sources.
+  // The roll-ups that must be saved while their sources' windows are held, each after those sources.
   std::vector<partition::TableId> recomputed_;
   std::map<uint32_t, Timestamp> lowered_from_;  // By the id of a total: its earlier windows stay as they are.
   std::map<uint32_t, Timestamp> ends_of_saved_rows_;  // By view.

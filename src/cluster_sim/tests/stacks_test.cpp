@@ -57,6 +57,33 @@ TEST_F(Stacks, ASourceKeepsItsWindowsUntilTheTotalHasSavedAnErasure) {
   EXPECT_EQ(total(), Numbers{0});
 }
 
+TEST_F(Stacks, ASourceThatWasKeptForEverWaitsForThatToo) {
+  expire_before_totals_are_saved("window_start, meter");
+  const sim::Conditions slow = std::exchange(world.conditions, {});
+  sql("ALTER MATERIALIZED VIEW fine SET (retention = 'forever')");
+  world.run_for(1min);
+  world.conditions = slow;
+  sql(R"(CALL erase('r', '{{"meter": 1}}'))");
+  sql("ALTER MATERIALIZED VIEW fine SET (retention = '1 minute')");
+  world.run_for(5min);
+  EXPECT_EQ(total(), Numbers{0});
+}
+
+TEST_F(Stacks, ALoweredTotalStaysSoThoughItsSourceWasAboutToExpire) {
+  expire_before_totals_are_saved("window_start, meter");
+  const sim::Conditions slow = std::exchange(world.conditions, {});
+  const Duration age = world.wall_time() - Scenario::kFirstEventTime;
+  sql("ALTER MATERIALIZED VIEW fine SET (retention = '{} seconds')", (age + 2min) / 1s);
+  world.run_for(1min);
+  world.conditions = slow;
+  sql(R"(CALL erase('r', '{{"meter": 1}}'))");
+  // Its windows are due within ten minutes anyway. This has them go sooner than the slow saver gets to them.
+  sql("ALTER MATERIALIZED VIEW fine SET (retention = '{} seconds')", (age - 6min) / 1s);
+  world.run_for(5min);
+  EXPECT_EQ(sql("SELECT count(*) FROM fine"), Numbers{0});
+  EXPECT_EQ(total(), Numbers{0});
+}
+
 TEST_F(Stacks, ARestoredTotalHasTheChangesThatOnlyItsSourceHadSaved) {
   sim::Machine& client = world.add_client();
   backup::MemoryStore store(client.runtime(), nodes.objects);

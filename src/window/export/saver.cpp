@@ -219,15 +219,6 @@ class Savers::Saver {
     if (is_empty(unfolded_)) folded_ = folding_;
   }
 
-  // Only records confirm a leap of the clocks, and not the windows that the leap itself has closed. This runs
-  // ahead in coarse steps, since each costs a report.
-  Timestamp surely_due_before() const {
-    constexpr Duration kStep = 5min;
-    const std::optional<Duration> retention = context_.router.table(saved_in_)->options.retention;
-    const Timestamp now = context_.partitions.clock(view_->table())->reading().confirmed_time;
-    return retention ? std::max(floor_to(now, kStep) + 2 * kStep - *retention, kBeginningOfTime) : kEndOfTime;
-  }
-
   // It is repeated now and then, since that clock too may lose it.
   Task<> report_outlived(const ClockState& marks) {
     if (const auto state = context_.catalog.state(); state->version != hold_.catalog_version()) {
@@ -237,8 +228,10 @@ class Savers::Saver {
     }
     // A saved window stays for as long as its records are kept for a change that has yet to be sent.
     const Timestamp kept_from = std::min(input_cutoff(context_, *view_, marks), marks.kept_from());
+    const Timestamp due_before = soon_due_before(*context_.router.table(saved_in_),
+                                                 context_.partitions.clock(view_->table())->reading());
     const Timestamp offered =
-        std::min({first_whole_end(view_->windows, kept_from), hold_.needed_from(marks), surely_due_before()});
+        std::min({first_whole_end(view_->windows, kept_from), hold_.needed_from(marks), due_before});
     const Timestamp before = erasure_hold_.release(offered, hold_, latest_marks());
     if (before == outlived_before_ && context_.runtime.now() < repeat_outlived_at_) co_return;
     co_await partition::note_outlived(context_.router, saved_in_, before, hold_.catalog_version());

@@ -43,15 +43,26 @@ bool SourceHold::totals_have(uint32_t restated, const partition::ClockState& mar
   });
 }
 
+// Only records confirm a leap of the clocks, and not the windows that the leap itself has closed.
+Timestamp soon_due_before(const partition::TableDef& saved_in, const partition::ClockReading& of_records) {
+  constexpr Duration kStep = 5min;
+  const std::optional<Duration> retention = saved_in.options.retention;
+  if (!retention) return kBeginningOfTime;
+  return std::max(floor_to(of_records.confirmed_time, kStep) + 2 * kStep - *retention, kBeginningOfTime);
+}
+
 Timestamp ErasureHold::release(Timestamp offered, const SourceHold& hold,
                                const partition::ClockState& marks) {
+  // A longer retention takes the offer back, so those windows must wait anew.
+  released_ = std::min(released_, offered);
+  waiting_ = std::min(waiting_, offered);
   const uint32_t last_erasure = marks.restatements.erased_windows.last();
   if (hold.totals_have(std::min(awaited_, last_erasure), marks)) {
     released_ = hold.totals_have(last_erasure, marks) ? offered : waiting_;
     waiting_ = offered;
     awaited_ = last_erasure;
   }
-  return std::min(offered, released_);
+  return released_;
 }
 
 }  // namespace millrace::window

@@ -30,8 +30,14 @@ class SourceHold {
   std::vector<Dependent> dependents_;
 };
 
+// No window of a roll-up that ends at this time or later is offered to retention while the clock of its
+// records has that reading. It runs five to ten minutes ahead of the retention, since each step costs a
+// report.
+Timestamp soon_due_before(const partition::TableDef& saved_in, const partition::ClockReading& of_records);
+
 // An erasure reaches the oldest windows, and the totals need those to save it. A stream of erasures would
 // keep them for good, so windows wait only for the erasures that came before they were offered to retention.
+// A later erasure holds them itself, and waits until the totals are saved.
 class ErasureHold {
  public:
   // The windows that end before `offered` are needed for nothing else. Those before the result may go.
