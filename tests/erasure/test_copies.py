@@ -56,6 +56,16 @@ def test_an_invalid_row_goes_by_its_key_if_that_parses(shared_cluster: Cluster) 
     assert node.sql("SELECT 1 FROM pairs_aside WHERE aside_cause NOT LIKE '%soon\"%'") == []
 
 
+def test_an_invalid_row_that_gives_its_key_twice_goes_with_either(shared_cluster: Cluster) -> None:
+    node = shared_cluster[0]
+    node.sql("CREATE TABLE twice (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts')")
+    lines = ['{"id": 4711, "id": 5}', '{"ID": 4711, "id": 5}', '{"id": 5, "id": 4711}', '{"id": 5, "id": 6}']
+    node.http("/v1/tables/twice/records?on_error=aside", "\n".join(lines),
+              {"Content-Type": "application/x-ndjson"})
+    node.sql("""CALL erase('twice', '{"id": 4711}')""")
+    assert node.sql("SELECT aside_raw FROM twice_aside") == [(lines[-1],)]
+
+
 @pytest.mark.parametrize("suffix", ["", "_homes"], ids=["table", "dimension"])
 def test_an_invalid_row_stays_out_when_it_is_sent_again(cluster: Cluster, suffix: str) -> None:
     customers = Customers(cluster[0], "partitions = 4")

@@ -392,3 +392,14 @@ def test_a_bad_avro_value_within_a_filtered_object_is_not_dropped(topic: Topic, 
     saved = rows(topic, 2, "meter")
     assert (1,) in saved
     assert (2,) in saved or causes(topic)
+
+
+def test_an_invalid_message_is_erased_by_its_key(topic: Topic, registry: Registry) -> None:
+    encode = registry.avro(record(meter="long", ts="string", kw="long"))
+    subscribe(topic, registry)
+    send(topic, *(encode({"meter": meter, "ts": "soon", "kw": kw}) for meter, kw in [(4711, 1), (9, 4711)]))
+    assert rows(topic, 2) == []
+    assert sorted(topic.aside("meter")) == [(9,), (4711,)]
+    assert not any("meter" in cause for cause in causes(topic))
+    topic.node.sql(f"""CALL erase('{topic.table}', '{{"meter": 4711}}')""")
+    assert topic.aside("meter") == [(9,)]

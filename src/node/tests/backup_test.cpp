@@ -184,6 +184,31 @@ TEST_F(UnansweredReceipts, SoItDoesIfTheTableWasDroppedMeanwhile) {
   EXPECT_THAT(await_outcome(), testing::HasSubstr("when it was dropped"));
 }
 
+// The other table of the statement holds the drop up, after it has collected this one's receipts.
+TEST_F(UnansweredReceipts, AnErasureFailsIfADropMayHaveMissedIt) {
+  std::string table = "u";
+  const auto is_paused = [&](const Address& node) { return std::ranges::count(paused, node) > 0; };
+  for (;; table += "u") {
+    cluster.sql("CREATE TABLE " + table +
+                " (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = 1)");
+    if (std::ranges::none_of(cluster[0].catalog.state()->tables.at(table)->partitions[0], is_paused)) break;
+  }
+  const auto erase = [&](int id) { return cluster.sql(fmt::format(R"(CALL erase('{}', '{{"id": {}}}'))", table, id)); };
+  ASSERT_THAT(erase(1), testing::ElementsAre("CALL"));
+  query::Lines dropped;
+  TaskScope dropping;
+  dropping.spawn(
+      query::store_outcome(cluster[1].session, "DROP TABLE " + table + ", " + options.table, dropped));
+  cluster.world.run_for(2s);
+  ASSERT_THAT(dropped, testing::IsEmpty());
+  EXPECT_THAT(erase(2), testing::ElementsAre(testing::StartsWith("ERROR 42P01: the table was dropped")));
+  cluster.world.run_until([&] { return !dropped.empty(); });
+  size_t receipts = 0;
+  for (const auto& kept : cluster[1].catalog.state()->dropped_receipts)
+    receipts += kept->name == table ? kept->by_partition.at(0).rows : 0;
+  EXPECT_EQ(receipts, 1);
+}
+
 TEST_F(BackupTest, ARestoreGivesUpATableThatKeepsChanging) {
   save();
   cluster.sql("DROP TABLE t");

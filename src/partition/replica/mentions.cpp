@@ -75,6 +75,13 @@ std::optional<std::string_view> member_of(std::string_view json, std::string_vie
   return std::nullopt;
 }
 
+// Normalizing keeps only the last of two members of one name, and a reader ignores the case of names.
+bool names_twice(std::string_view raw, std::string_view column) {
+  const std::string text = absl::AsciiStrToLower(std::string(raw));
+  const std::string name = absl::AsciiStrToLower(fmt::format("\"{}\"", column));
+  return text.find(name) != text.rfind(name);
+}
+
 // A binary message is kept in hexadecimal, and a long one in several rows.
 std::string bytes_of(std::string_view raw, std::string_view cause) {
   if (raw.starts_with("\\x")) {
@@ -153,9 +160,12 @@ std::optional<uint32_t> Mentions::key_in(std::string_view raw, std::string_view 
   std::optional<std::set<uint32_t>> mentioned;
   for (const KeyColumn& column : columns_) {
     std::set<uint32_t> keys;
-    if (const std::optional<std::string_view> own = json ? member_of(*json, column.name) : std::nullopt) {
+    const bool is_in_doubt = json && names_twice(raw, column.name);
+    const std::optional<std::string_view> own = json ? member_of(*json, column.name) : std::nullopt;
+    if (own && !is_in_doubt) {
       column.words.find(words_of(*own), keys);
     } else {
+      if (is_in_doubt) column.words.find(words_of(raw), keys);
       column.words.find(words, keys);
       column.words.find(quoted, keys);
       column.bytes.find(bytes, keys);

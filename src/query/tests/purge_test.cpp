@@ -1,5 +1,6 @@
 // `purged` means that no reader and no table has the key.
 #include "query/tests/statement_test.h"
+#include "window/definition/cursor.h"
 
 namespace millrace::query {
 namespace {
@@ -84,6 +85,69 @@ TEST_F(PurgeTest, AVacuumWaitsForAStatementThatIsOlderThanTheErasure) {
   while (cluster.world.run(rows->next())) continue;
   cluster.world.run_until([&] { return !vacuumed.empty(); });
   EXPECT_THAT(vacuumed, ElementsAre("VACUUM"));
+}
+
+class PurgedSubscribers : public PurgeTest {
+ protected:
+  PurgedSubscribers() {
+    run({"CREATE MATERIALIZED VIEW v AS SELECT window_start, id FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2",
+         "CALL seal('t', now())"});
+  }
+
+  void subscribe(const std::string& cursor, const std::string& from = "since => '2025-01-01Z'") {
+    run(reader, {fmt::format("DECLARE {} CURSOR FOR SELECT id, window_status FROM subscribe('v', emit => "
+                             "'final', {})",
+                             cursor, from)});
+  }
+};
+
+TEST_F(PurgedSubscribers, AVacuumEndsOneThatHasStalledBeforeTheErasure) {
+  subscribe("older");
+  run(reader, {"FETCH 1 FROM older"});
+  run({kErase});
+  subscribe("newer");
+  run(reader, {"FETCH 1 FROM newer"});
+  run({"VACUUM t"});
+  EXPECT_THAT(cluster.sql(reader, "FETCH 2 FROM older"), ElementsAre(testing::StartsWith("ERROR 57P03: VACUUM")));
+  EXPECT_EQ(code_of(reader, "FETCH 1 FROM newer"), "ok");
+}
+
+TEST_F(PurgedSubscribers, AVacuumSparesOneThatKeepsReading) {
+  subscribe("c");
+  Lines rows;
+  begin(reader, "FETCH 8 FROM c", rows);
+  cluster.world.run_for(1s);
+  run({kErase, "VACUUM t", "INSERT INTO t SELECT g, '2025-12-31 01:00Z' FROM generate_series(4, 6) g"});
+  cluster.world.run_until([&] { return !rows.empty(); });
+  EXPECT_THAT(rows, testing::AllOf(testing::SizeIs(8), testing::Contains("3 | final"),
+                                   testing::Contains("2 | restated"), testing::Contains("6 | restated")));
+}
+
+TEST_F(PurgedSubscribers, OneThatResumesAmidAnOlderRestatementGetsNoErasedRow) {
+  run({"DELETE FROM t WHERE id = 1"});
+  cluster.world.run_for(5s);
+  // This one keeps the node's copy of the newest final.
+  Session watcher(cluster[1].queries, "tester");
+  run(watcher, {"DECLARE c CURSOR FOR SELECT cursor FROM subscribe('v', emit => 'final')"});
+  window::Cursor cursor = window::Cursor::parse(cluster.sql(watcher, "FETCH 2 FROM c").back());
+  ASSERT_GT(cursor.restated, 0);
+  cursor.restating = std::exchange(cursor.restated, 0);
+  Lines watched;
+  begin(watcher, "FETCH 100 FROM c", watched);
+  run({"INSERT INTO t VALUES (3, '2026-01-01 00:00:01Z'), (4, '2026-01-01 00:00:01Z')"});
+  cluster.world.run_for(1h);
+  run({"CALL seal('t', now())"});
+  cluster.world.run_for(1s);
+  run({kErase, "VACUUM t"});
+
+  subscribe("resumed", fmt::format("after => '{}'", cursor.to_string()));
+  Lines rows;
+  while (!std::ranges::any_of(rows, [](const std::string& row) { return row.starts_with("4 "); })) {
+    rows.push_back(cluster.sql(reader, "FETCH 1 FROM resumed").front());
+    ASSERT_EQ(code_in({rows.back()}), "ok");
+  }
+  EXPECT_THAT(rows, testing::Not(testing::Contains(testing::StartsWith("3 "))));
+  running.cancel();
 }
 
 TEST_F(PurgeTest, AnErasureOutlastsTheDropOfARollUp) {
