@@ -18,7 +18,20 @@ Rows that a query has sorted or kept need not have the key any more, so they can
 So `erase` ends with one small request to each node that is not suspected. It names the log positions of its rules, and a purge names those that it sweeps. A node that has not heard of one takes the erasure to have ended just now, which can only end too many.
 
 A statement that is still running is waited for instead, as it already was while it read old files. Ending it would fail writes such as `INSERT ... SELECT` half way, at a moment that nobody chose.
-A subscription is not ended, since it is sent the restatement.
+
+## Subscribers
+
+At first no subscription was ended, since it is sent the restatement. But its earlier events come first, and those have the rows ([subscribers-1](bugs/subscribers-1-erased-rows-after-purged.md)).
+
+| remedy | verdict |
+|---|---|
+| Filter the waiting events | A row need not show its key, and a total has its share |
+| Drop them, and go back to the last delivered cursor | The subscriber may be within a window, and has provisional rows that its cursor does not tell of |
+| End all older subscriptions, as cursors are | Every `VACUUM` would break every dashboard |
+| Wait for all | One idle cursor would keep the bytes for ever |
+| **Wait for those that read, and end the others** | They resume from a cursor, and lose nothing. Chosen |
+
+A subscriber that reads has a minute, since a large window's change may wait 30 s for its turn. One that began after the erasure is spared, so a slow publication is not begun again by each `VACUUM`.
 
 ## Invalid rows
 
@@ -26,6 +39,7 @@ The reader knows which fields parsed, and the leader cannot know, since a line o
 Sending such a row to its key's partition would let the key's rule cover it. But the same text must then find its receipt in that partition too, which the rows of earlier releases would not. So it stays where its text hashes to, and rules by key pass over rows without an event time.
 
 A row with too few or too many fields keeps no key. Its first field may parse and still be another column's, and trusting it would leave an erased key behind.
+So its text is searched, and the erasure of meter 4711 takes another meter's such row if a field of it is 4711. The call's warning counts it.
 
 ## Small dimensions
 

@@ -13,7 +13,17 @@
 The catalog keeps those of the latest 1,000 such tables, and 100,000 receipts of 48 bytes in all. A table whose receipts were pushed out, or whose partition did not answer at the drop,
 is marked as incomplete, and a restore then says that its erasures must be repeated. Refusing such a drop would make a broken table impossible to replace.
 
-An erasure that runs at the same time as its table's drop may fall between the collection and the commit.
+An erasure could fall between a drop's collection and its commit, and still succeed ([drops-1](bugs/drops-1-erasure-beside-a-drop.md)). One of the two must give way:
+
+| how | verdict |
+|---|---|
+| A partition refuses erasures once a drop has read its receipts | A new leader would not know, and a drop that fails would need a timer |
+| Each erasure changes the catalog, and a drop that began earlier is refused | Every node saves the whole catalog for each key, and steady erasures starve the drop |
+| `erase` asks every node whether it is dropping the table | A node that is silent, or has restarted, may have a proposal on its way |
+| A mark in the catalog before the collection | Two commits for a drop, and somebody must clear the mark of one that failed |
+| **The catalog's leader collects, and `erase` asks it last** | One round trip for each call, and nothing is stored. Chosen |
+
+So `erase` now needs the catalog's majority. Until an upgrade is finalized the leader may run 0.5.1, and the gap stays as that release has it.
 
 Reading every backup's receipts was the first plan. A year of daily backups would then have each partition load 365 files, where the last has all that the others have.
 

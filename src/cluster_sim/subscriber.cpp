@@ -61,7 +61,7 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
   had_here_.clear();
   sent_through_ = cursor_.empty() ? kBeginningOfTime : window::Cursor::parse(cursor_).through;
   reading_on_ = at;
-  reading_since_ = stage_.world.elapsed();
+  const Duration subscribed_at = reading_since_ = stage_.world.elapsed();
   try {
     const auto subscription = node.windows.subscribe(std::move(request));
     while (seat == seat_.number()) {
@@ -77,6 +77,12 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
     }
   } catch (const Error& error) {
     if (seat != seat_.number() || !machine.running()) co_return;
+    if (error.message().starts_with("VACUUM has ended")) {
+      if (!dawdles_ && stage_.world.elapsed() - subscribed_at < 1min)
+        stage_.fail("VACUUM has ended a subscriber that kept reading");
+      ++stage_.counters["subscriptions_ended_by_vacuum"];
+      co_return seat_.leave();
+    }
     if (!error.is("72000") || final_through_ - view_.size >= stage_.model.shown_from(view_, kNever))
       stage_.fail("a subscription failed: " + error.message());
     ++stage_.counters["subscriptions_overtaken_by_retention"];

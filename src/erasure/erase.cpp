@@ -7,6 +7,7 @@
 #include "base/finalized.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
+#include "catalog/replication/receipts.h"
 #include "erasure/protocol.h"
 #include "format/print.h"
 #include "lsm/rows/keys.h"
@@ -113,6 +114,9 @@ class Erasure {
     if (table_->valid_from) co_await follow_in_joins(records.earliest);
     if (state_->views.has_any_of(table_->id)) co_await finish_in_views(records.earliest);
     co_await tell_nodes();
+    // A DROP TABLE may have collected the receipts before these, and a restore would then bring the keys
+    // back.
+    if (is_finalized()) co_await catalog::confirm_receipts(router_.rpc(), context_.catalog, table_->id);
     co_return warnings_;
   }
 

@@ -8,6 +8,7 @@
 #include "partition/clock/client.h"
 #include "partition/host/hosted_table.h"
 #include "window/merging/purge.h"
+#include "window/subscribe/purge.h"
 
 namespace millrace::erasure {
 namespace {
@@ -69,6 +70,7 @@ class NodePurge {
   Task<> purge() {
     co_await until([this] { return end_readers(); });  // First, since they keep old files open.
     or_throw(co_await context_.catalog.sync());        // That deletes the replicas which have moved away.
+    co_await purge_subscribers();
     co_await until([this] -> Task<bool> { co_return (swept_ = swept_replicas()).has_value(); });
     co_await groups_.purge_log();
     co_await until([this] { return purge_panes(); });
@@ -114,6 +116,22 @@ class NodePurge {
     co_return (
         co_await rpc.call(rpc.self(), EndReaders{tables(), erased_at_->time_since_epoch()}, kForgottenAfter))
         .value_or(false);
+  }
+
+  Task<> purge_subscribers() const {
+    if (!erased_at_) co_return;
+    const std::shared_ptr<const catalog::State> state = context_.catalog.state();
+    std::map<TableId, uint32_t> restated{{request_.table, request_.restated}};
+    // The VACUUM of a small dimension has had those restated already.
+    for (const TableId table : tables_joining(*state, request_.table)) {
+      if (table != request_.table)
+        restated[table] = (co_await partition::read_clock(context_.router, table)).marks.restatements_done();
+    }
+    Rpc& rpc = context_.router.rpc();
+    for (const auto& [table, number] : restated) {
+      const window::PurgeSubscribers request{table, number, erased_at_->time_since_epoch()};
+      or_throw(co_await rpc.call(rpc.self(), request, 2 * window::PurgeSubscribers::kPatience));
+    }
   }
 
   Task<bool> purge_panes() const {

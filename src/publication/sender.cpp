@@ -306,7 +306,8 @@ class Sender::Attempt {
 
   Task<> await_eviction() {
     co_await subscription_->evicted();
-    throw Error(sqlstate::kOutOfMemory, "the destination took nothing while the node was short of memory");
+    throw Error(sqlstate::kOutOfMemory,
+                "the destination was too slow for a VACUUM, or for a node that is short of memory");
   }
 
   Sender& sender_;

@@ -123,6 +123,9 @@ class Service::Impl {
           return warning_of_frozen_windows(context.router, context.catalog.state(), request.dimension,
                                            request.since);
         }),
+        rpc.serve<PurgeSubscribers>([this](const Caller&, PurgeSubscribers request) {
+          return Subscriber::purge(context.runtime, subscribers, request);
+        }),
         rpc.listen<Nudge>([this](const Address& node, const Nudge& message) { nudge(node, message.role); }),
         partitions.yield_to_finals([this](partition::TableId table) {
           return pane_server.holds_up_finals(table) || shards.finals_are_late(table);
@@ -175,6 +178,7 @@ class Service::Impl {
   Governor governor;
   Channels channels;
   Backlog backlog;
+  Subscriber::All subscribers;
   Savers savers;
   std::vector<std::shared_ptr<void>> handlers;
   TaskScope tasks;
@@ -190,7 +194,8 @@ std::unique_ptr<Subscription> Service::subscribe(SubscribeRequest request) {
     if (const auto table = catalog::find(impl_->context.catalog.state()->tables, view->table))
       table->check_is_whole();
   }
-  return std::make_unique<Subscriber>(impl_->context, impl_->channels, impl_->backlog, request);
+  return std::make_unique<Subscriber>(impl_->context, impl_->channels, impl_->backlog, impl_->subscribers,
+                                      request);
 }
 
 std::unique_ptr<Reading> Service::read(ReadRequest request) {

@@ -1,8 +1,9 @@
 """Destinations lose the rows that an erasure or an accepted loss has taken, and so do senders."""
 
 import itertools
+import threading
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from datetime import datetime, timezone
 from pathlib import Path
 
@@ -11,7 +12,8 @@ import pytest
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, meter, record
 from harness.meters import START, at
-from harness.published import Alarms, Destinations
+from harness.published import Alarms, Destinations, copy_at, messages_in
+from harness.receiver import Receiver
 
 
 @pytest.mark.slow
@@ -152,3 +154,24 @@ def test_an_erasure_sends_no_change_of_a_sliding_total_that_retention_has_cut_in
     sql(f"""CALL erase('{table}', '{{"meter": 2}}')""")
     alarms.close_window(910, {1: 1})
     destinations.await_rows(alarms.rows())
+
+
+def test_a_publication_that_is_behind_sends_no_erased_row_after_a_vacuum(shared_cluster: Cluster) -> None:
+    alarms = Alarms(shared_cluster[0])
+    may_answer = threading.Event()
+    with closing(Receiver(lambda _: may_answer.wait(120) and 200)) as receiver:
+        try:
+            alarms.publish(f"connector = webhook, url = '{receiver.url}'")
+            alarms.close_window(10, {2: 10})
+            eventually(lambda: receiver.posts)
+            alarms.close_window(20, {1: 10, 2: 10})
+            eventually(lambda: (at(20), 1) in alarms.rows())
+            alarms.node.sql(f"""CALL erase('{alarms.table}', '{{"meter": 1}}')""")
+            alarms.node.sql(f"VACUUM {alarms.table}")
+        finally:
+            may_answer.set()
+        alarms.close_window(30, {2: 10})
+        eventually(lambda: copy_at(receiver) == {(at(end), 2): 10 for end in (10, 20, 30)})
+        rows = [row for message in messages_in(receiver.posts) for row in message.get("rows", [])]
+        assert {row["meter"] for row in rows} == {2}
+    alarms.node.sql(f"DROP TABLE {alarms.table} CASCADE")

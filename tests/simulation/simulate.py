@@ -49,6 +49,7 @@ RARE_PATHS = """
     batches_repeated
     query_portions_delegated_total query_portions_taken_back_total query_summaries_scanned_total
     versions_corrected versions_erased edits_applied meters_erased meters_erased_before_a_time
+    cursors_ended cursors_spared subscriptions_ended_by_vacuum
     erasures_refused changes_behind_saved_windows views_replaced latenesses_changed retentions_changed
     changes_timed restores_in_place long_writes writes_passed leaps_of_most_clocks long_outages
     records_kept_for_changes

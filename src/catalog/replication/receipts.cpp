@@ -9,7 +9,8 @@ namespace {
 
 using partition::ErasureCommand;
 
-constexpr Duration kPatience = 5s;
+constexpr Duration kConfirmPatience = kReceiptsPatience + 3s;  // A drop, and a failover.
+constexpr Duration kRetryPause = 50ms;
 
 }  // namespace
 
@@ -27,7 +28,7 @@ Task<TableReceipts> collect_receipts(partition::Router& router, partition::Table
   const auto ask = [&](partition::PartitionId partition) -> Task<> {
     try {
       const ErasureCommand read{table->id, partition, ErasureCommand::Read{ErasureCommand::Read::kAll}};
-      Batch receipts = (co_await send(router, read, kPatience)).receipts;
+      Batch receipts = (co_await send(router, read, kReceiptsPatience)).receipts;
       if (receipts.rows > 0) all.by_partition[partition] = std::move(receipts);
     } catch (const Error& error) {
       note_if_unexpected(router.runtime().metrics(), error,
@@ -38,22 +39,52 @@ Task<TableReceipts> collect_receipts(partition::Router& router, partition::Table
   };
   TaskScope asking;
   for (const partition::PartitionId partition : table->partition_ids()) asking.spawn(ask(partition));
-  const Timer timer = router.runtime().after(kPatience, [ended] { ended.set(); });  // A disk may hang.
+  const Timer timer =
+      router.runtime().after(kReceiptsPatience, [ended] { ended.set(); });  // A disk may hang.
   co_await ended;
   all.is_complete &= unanswered == 0;
   co_return all;
 }
 
-Task<> add_receipts(partition::Router& router, std::shared_ptr<const State> state, Change& change) {
+std::vector<partition::TablePtr> dropped_with_receipts(const State& state, const Change& change) {
+  std::vector<partition::TablePtr> tables;
   // A restore's own drops come alone, and are of tables that have taken no erasure.
-  auto* together = std::get_if<Together>(&change);
-  if (together == nullptr) co_return;
-  for (size_t room = kDroppedReceiptsMax; Step& step : together->steps) {
-    auto* drop = std::get_if<DropTable>(&step);
-    const partition::TablePtr table = drop != nullptr ? find(state->tables, drop->id) : nullptr;
-    if (table && keeps_receipts(*table))
-      drop->receipts = fitted(co_await collect_receipts(router, table), room);
+  if (!std::holds_alternative<Together>(change)) return tables;
+  for (const DropTable* drop : steps_of_kind<DropTable>(change)) {
+    if (partition::TablePtr table = find(state.tables, drop->id); table && keeps_receipts(*table))
+      tables.push_back(std::move(table));
   }
+  return tables;
+}
+
+Task<> add_receipts(partition::Router& router, std::shared_ptr<const State> state, Change& change) {
+  const std::vector<partition::TablePtr> tables = dropped_with_receipts(*state, change);
+  if (tables.empty()) co_return;
+  std::map<partition::TableId, TableReceipts> all;
+  co_await for_each_index(router.runtime(), tables.size(), tables.size(), [&](size_t i) -> Task<> {
+    all.emplace(tables[i]->id, co_await collect_receipts(router, tables[i]));
+  });
+  for (size_t room = kDroppedReceiptsMax; Step& step : std::get<Together>(change).steps) {
+    auto* drop = std::get_if<DropTable>(&step);
+    if (drop != nullptr && all.contains(drop->id)) drop->receipts = fitted(all.at(drop->id), room);
+  }
+}
+
+Task<> confirm_receipts(Rpc& rpc, Service& catalog, partition::TableId table) {
+  Runtime& runtime = rpc.runtime();
+  for (const Instant deadline = runtime.now() + kConfirmPatience; runtime.now() < deadline;
+       co_await sleep(runtime, kRetryPause)) {
+    for (const std::shared_ptr<const State> state = catalog.state(); const Address& keeper : state->keepers) {
+      if (!rpc.can_reach(keeper)) continue;
+      const Result<bool> exists = co_await rpc.call(keeper, AwaitDrops{table}, kConfirmPatience);
+      if (!exists) continue;
+      if (*exists) co_return;
+      throw Error(sqlstate::kUndefinedTable,
+                  "the table was dropped meanwhile, so erase the keys again if it is ever restored");
+    }
+    std::ignore = co_await catalog.sync();  // That finds a way to a leader which this node cannot reach.
+  }
+  throw Error(sqlstate::kUnavailable, "the catalog has no majority");
 }
 
 }  // namespace millrace::catalog

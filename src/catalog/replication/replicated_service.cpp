@@ -2,11 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/finalized.h"
+#include "base/handle.h"
 #include "catalog/access/visible.h"
 #include "catalog/replication/joining.h"
 #include "catalog/replication/loss_announcer.h"
 #include "catalog/replication/presence.h"
-#include "catalog/replication/receipts.h"
 #include "consensus/protocol.h"
 #include "partition/table/placement.h"
 
@@ -61,9 +62,10 @@ size_t bytes_of_rows(const Change& change) {
 }
 
 // A reference table's rows go to the leader, to its followers, and then to every node, one after the other.
-Duration patience_for(const Change& change) {
+Duration patience_for(const State& state, const Change& change) {
   constexpr Duration kPerMebibyte = 500ms;
-  return kChangePatience + kPerMebibyte * static_cast<int64_t>(bytes_of_rows(change) >> 20);
+  const Duration collecting = dropped_with_receipts(state, change).empty() ? 0s : kReceiptsPatience;
+  return kChangePatience + collecting + kPerMebibyte * static_cast<int64_t>(bytes_of_rows(change) >> 20);
 }
 
 }  // namespace
@@ -104,6 +106,7 @@ void ReplicatedService::start(Observer observer) {
   serve<Consult>();
   serve<OfferUpdate>();
   serve<AwaitVersion>();
+  serve<AwaitDrops>();
   handlers_.push_back(rpc_.serve<Describe>(
       [this](Caller caller, Describe request) { return describe(std::move(caller.user), request); }));
   handlers_.push_back(
@@ -304,9 +307,10 @@ Task<Result<>> ReplicatedService::change_for_request(Change change, Instant aske
   if (state_->cluster == 0) co_return fail(sqlstate::kUnavailable, "this node belongs to no cluster yet");
   const Result<> is_free = co_await tombstones_.await_named(names_given_by(change));
   if (!is_free) co_return is_free;
-  co_await add_receipts(router_, state_, change);
+  if (!is_finalized()) co_await add_receipts(router_, state_, change);  // A leader of 0.5.1 collects none.
   const StatePtr before = state_;
-  const Result<> made = co_await consult(Proposal{runtime_.random(), change}, patience_for(change), asked_at);
+  const Result<> made =
+      co_await consult(Proposal{runtime_.random(), change}, patience_for(*before, change), asked_at);
   if (!made) co_return made;
   const StatePtr after = state_;
   Result<> fenced = co_await await_fences(router_, before, after);
@@ -489,7 +493,44 @@ Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
   const Result<> placed =
       place_new_tables(rebalancer_->nodes_in_touch(), state_->next_id, request.proposal->change);
   if (!placed) co_return placed.error();
-  co_return co_await keeper_->propose(std::move(*request.proposal), request.from);
+  if (dropped_with_receipts(*copy_.newest(), request.proposal->change).empty())
+    co_return co_await keeper_->propose(std::move(*request.proposal), request.from);
+  // A broken link ends this task, while the drop may still be committed.
+  const Future<CatalogReplica::Verdict> verdict(runtime_);
+  tasks_.spawn(propose_drop(std::move(*request.proposal), request.from, verdict));
+  co_return co_await verdict;
+}
+
+// The receipts are collected and proposed within one term. So a drop has every receipt that was logged before
+// a leader answered AwaitDrops.
+Task<> ReplicatedService::propose_drop(Proposal proposal, Address origin,
+                                       Future<CatalogReplica::Verdict> verdict) {
+  const consensus::Term term = keeper_->group().term();
+  const StatePtr state = copy_.newest();
+  const auto ending =
+      on_release([this, drop = drops_.insert(drops_.end(), dropped_with_receipts(*state, proposal.change))] {
+        drops_.erase(drop);
+        drop_ended_.notify();
+      });
+  // Only a table in state() can be asked for its receipts.
+  const Instant deadline = runtime_.now() + kSyncPatience;
+  while (state_->version < state->version && runtime_.now() < deadline)
+    co_await changes_.wait_until(deadline);
+  co_await add_receipts(router_, state, proposal.change);
+  if (!keeper_ || !keeper_->leading() || keeper_->group().term() != term ||
+      proposal.expiry.at <= runtime_.now())
+    co_return verdict.set(fail(sqlstate::kUnavailable, "a proposal is overdue"));
+  verdict.set(co_await keeper_->propose(std::move(proposal), std::move(origin)));
+}
+
+Task<bool> ReplicatedService::answer(AwaitDrops request) {
+  check_running();
+  while (std::ranges::count(drops_ | std::views::join, request.table, &partition::TableDef::id) > 0)
+    co_await drop_ended_.wait();
+  if (!keeper_ || !keeper_->leading())
+    throw Error(sqlstate::kUnavailable, "this node does not lead the catalog");
+  or_throw(co_await keeper_->group().read_index());
+  co_return find(copy_.newest()->tables, request.table) != nullptr;
 }
 
 Task<Parcel> ReplicatedService::answer(OfferUpdate request) {

@@ -1,12 +1,15 @@
 // The catalog as a real node has it.
 #pragma once
 
+#include <list>
+
 #include "base/semaphore.h"
 #include "catalog/access/fence.h"
 #include "catalog/access/tombstones.h"
 #include "catalog/balance/rebalancer.h"
 #include "catalog/replication/incarnation_tracker.h"
 #include "catalog/replication/parcels.h"
+#include "catalog/replication/receipts.h"
 #include "catalog/replication/replica.h"
 #include "catalog/replication/stale_requests.h"
 #include "partition/routing/router.h"
@@ -103,6 +106,8 @@ class ReplicatedService final : public Service {
 
   Task<Consult::Reply> answer(Consult request);
   Task<Result<std::optional<Error>>> decide(Consult request);
+  Task<> propose_drop(Proposal proposal, Address origin, Future<CatalogReplica::Verdict> verdict);
+  Task<bool> answer(AwaitDrops request);
   Task<Parcel> answer(OfferUpdate request);
   Task<std::monostate> answer(AwaitVersion request);
   Task<State> describe(std::string user, Describe request);
@@ -133,6 +138,8 @@ class ReplicatedService final : public Service {
   std::unique_ptr<CatalogReplica> keeper_;
   std::optional<Rebalancer> rebalancer_;
   consensus::Term rebalancer_term_ = 0;
+  std::list<std::vector<partition::TablePtr>> drops_;  // From the collection of receipts to the verdict.
+  Signal drop_ended_{runtime_};
 
   VersionHistory versions_;
   const uint64_t run_;

@@ -37,13 +37,14 @@
 #include "window/merging/purge.h"
 #include "window/read/saved_scans.h"
 #include "window/source/protocol.h"
+#include "window/subscribe/purge.h"
 
 namespace millrace::layouts {
 
 void add_messages(Description& description) {
   description.add_messages<audit::ListSegments, audit::AppendEvents, audit::ReadSegment>();
   description.add_messages<catalog::CollectReceipts, catalog::OfferUpdate, catalog::FetchPiece>();
-  description.add_messages<catalog::ReadName, catalog::HasLostNode>();
+  description.add_messages<catalog::ReadName, catalog::HasLostNode, catalog::AwaitDrops>();
   description.add_messages<backup::SavePartition, backup::CheckRestored, backup::RestorePartition,
                            backup::NextStoreCall, backup::ReportBackup, backup::ListBackups>();
   description.add_messages<ClientEvent, partition::NoteRequest, partition::NoteCorrection,
@@ -74,12 +75,12 @@ void add_messages(Description& description) {
                            query::FragmentStarted, query::DeliverPage, query::HoldShards, query::FetchShard,
                            query::RunShard, query::ListReplicas>();
   description.add_messages<server::WatchRequest, server::VerifyRequest>();
-  description.add_messages<window::RewriteWindows, window::ListNeededRows, window::DropOtherRows,
-                           window::Follow, window::Nudge, window::ReadWindows, window::ReadPage,
-                           window::GetLayout, window::CopyPanes, window::ShedLoad, window::DescribeShard,
-                           window::PurgePanes, window::ReadHeads, window::ReadSavedRows, window::PullPanes,
-                           window::GatherPanes, window::SurveyRecords, window::GatherSurveys,
-                           window::FetchPinnedVersion, window::WarnOfFrozenWindows>();
+  description.add_messages<
+      window::RewriteWindows, window::ListNeededRows, window::DropOtherRows, window::Follow, window::Nudge,
+      window::ReadWindows, window::ReadPage, window::GetLayout, window::CopyPanes, window::ShedLoad,
+      window::DescribeShard, window::PurgePanes, window::ReadHeads, window::ReadSavedRows, window::PullPanes,
+      window::GatherPanes, window::SurveyRecords, window::GatherSurveys, window::FetchPinnedVersion,
+      window::WarnOfFrozenWindows, window::PurgeSubscribers>();
 }
 
 }  // namespace millrace::layouts

@@ -193,7 +193,9 @@ TEST_F(UnansweredReceipts, AnErasureFailsIfADropMayHaveMissedIt) {
                 " (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = 1)");
     if (std::ranges::none_of(cluster[0].catalog.state()->tables.at(table)->partitions[0], is_paused)) break;
   }
-  const auto erase = [&](int id) { return cluster.sql(fmt::format(R"(CALL erase('{}', '{{"id": {}}}'))", table, id)); };
+  const auto erase = [&](int id) {
+    return cluster.sql(fmt::format(R"(CALL erase('{}', '{{"id": {}}}'))", table, id));
+  };
   ASSERT_THAT(erase(1), testing::ElementsAre("CALL"));
   query::Lines dropped;
   TaskScope dropping;

@@ -181,12 +181,13 @@ Task<> Rowset::check_rights() {
 
 void Rowset::check_not_ended() const {
   constexpr std::string_view kSnapshotTooOld = "72000";
+  if (run_.eviction) throw Error(*run_.eviction);
   if (!is_ended_) return;
   throw Error(kSnapshotTooOld,
               "VACUUM has ended this cursor, since it is older than an erasure in what it reads");
 }
 
-// A subscription is told of an erasure instead.
+// A subscription is ended only if it is behind: see window::PurgeSubscribers.
 bool Rowset::end_if_older(const std::set<partition::TableId>& tables, Instant erased_at) {
   const auto is_read = [this](partition::TableId table) { return all_tables_.contains(table); };
   if (traits_.endless || began_at_ >= erased_at || std::ranges::none_of(tables, is_read)) return true;

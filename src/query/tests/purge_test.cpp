@@ -108,7 +108,8 @@ TEST_F(PurgedSubscribers, AVacuumEndsOneThatHasStalledBeforeTheErasure) {
   subscribe("newer");
   run(reader, {"FETCH 1 FROM newer"});
   run({"VACUUM t"});
-  EXPECT_THAT(cluster.sql(reader, "FETCH 2 FROM older"), ElementsAre(testing::StartsWith("ERROR 57P03: VACUUM")));
+  EXPECT_THAT(cluster.sql(reader, "FETCH 2 FROM older"),
+              ElementsAre(testing::StartsWith("ERROR 57P03: VACUUM")));
   EXPECT_EQ(code_of(reader, "FETCH 1 FROM newer"), "ok");
 }
 

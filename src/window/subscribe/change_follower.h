@@ -33,6 +33,9 @@ class ChangeFollower {
   // The subscriber gets this version of a window.
   void note_version(const WindowVersion& window_version);
 
+  // Whatever it sends from now on has this restatement. The cursor is behind it while windows wait.
+  uint32_t followed() const { return std::max(followed_, sender_.cursor().restated); }
+
  private:
   // Changed windows that wait for their kWholePeriod to pass, by the last restatement that they surely have.
   using Waiting = std::map<uint32_t, EndSet>;
@@ -59,7 +62,6 @@ class ChangeFollower {
   Task<> follow_next();
   ChangedWindows changed(ChangeSpan span) const;
   std::optional<Restatement> next_restatement() const;
-  uint32_t followed() const { return std::max(followed_, sender_.cursor().restated); }
   void leave_waiting(Restatement& restatement) const;
   Instant next_due(const EndSet& ends) const;
   Instant next_due() const;

@@ -96,13 +96,16 @@ void Channel::tick() {
 }
 
 std::shared_ptr<History> Channel::history(Timestamp after, Timestamp through, const History::Terms& terms) {
+  // One from before an erasure may have its rows.
+  History::Terms wanted = terms;
+  wanted.restated = std::max(terms.restated, last_erasure(marks()));
   for (const auto& [history, used_at] : histories_) {
-    if (history->can_go_on_from(after, terms)) return history;
+    if (history->can_go_on_from(after, wanted)) return history;
   }
   // Each holds a reader's panes, so only one waits for a subscriber that may never come.
   std::erase_if(histories_, [](const auto& history) { return history.first.use_count() == 1; });
   return histories_
-      .emplace_back(std::make_shared<History>(context_, view_, after, through, terms, subtotals_),
+      .emplace_back(std::make_shared<History>(context_, view_, after, through, wanted, subtotals_),
                     context_.runtime.now())
       .first;
 }

@@ -14,27 +14,31 @@ size_t bytes_of(const Event& event) {
   return event.json.size() + event.rows.memory_bytes() + event.removed.memory_bytes();
 }
 
+Error short_of_memory() {
+  return {sqlstate::kOutOfMemory,
+          "the subscriber stopped reading while the node was short of memory: resume from its last cursor"};
+}
+
 }  // namespace
 
 Outbox::Outbox(Runtime& runtime, Backlog& backlog, ReadingTest is_reading)
     : runtime_(runtime),
       backlog_(backlog),
+      is_reading_(std::move(is_reading)),
       account_(
-          backlog,
-          [this, is_reading = std::move(is_reading)] { return !awaiting_.expired() || is_reading(); },
-          [this] { evict(); }),
+          backlog, [this] { return this->is_reading(); }, [this] { evict(short_of_memory()); }),
       evicted_(runtime),
       filled_(runtime),
       emptied_(runtime) {}
 
-void Outbox::evict() {
+void Outbox::evict(Error error) {
+  account_.set_spooled(0);
+  account_.settle(SIZE_MAX);
   queue_.clear();
   taken_ = 0;
   rows_ = kRowsMax;  // So that no view goes on.
   error_.reset();
-  fail(Error(
-      sqlstate::kOutOfMemory,
-      "the subscriber stopped reading while the node was short of memory: resume from its last cursor"));
+  fail(std::move(error));
   evicted_.set();
 }
 
@@ -99,6 +103,8 @@ void Outbox::fail(Error error) {
 
 Task<std::vector<EventPtr>> Outbox::take() {
   account_.settle(std::exchange(taken_, 0));
+  delivered_ = removed_;
+  if (evicted_.ready()) throw Error(*error_);
   const auto awaiting = std::make_shared<bool>();
   awaiting_ = awaiting;
   while (queue_.empty() && !error_) co_await filled_.wait();
@@ -112,13 +118,14 @@ Task<std::vector<EventPtr>> Outbox::take() {
     rows_ -= rows_of(event);
     events_bytes_ -= bytes_of(event);
   }
+  removed_ += events.size();
   if (events.empty()) events = co_await take_spooled();
+  taken_at_ = runtime_.now();
   taken_ = events.size();
   emptied_.notify();
   co_return events;
 }
 
-// A subscriber is not evicted while it waits for this.
 Task<std::vector<EventPtr>> Outbox::take_spooled() {
   auto& spooled = std::get<Spooled>(queue_.front());
   const size_t count =
@@ -133,10 +140,12 @@ Task<std::vector<EventPtr>> Outbox::take_spooled() {
     }
     return events;
   });
+  if (evicted_.ready()) throw Error(*error_);  // That has destroyed `spooled`.
   account_.add_first(events);
   spooled.next += count;
   if (spooled.next == spooled.spool->pages()) {
     queue_.pop_front();
+    ++removed_;
     account_.set_spooled(0);
     has_spool_ = false;
   }

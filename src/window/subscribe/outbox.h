@@ -28,7 +28,16 @@ class Outbox {
   bool has_failed() const { return error_.has_value(); }
   // Also says that the subscriber is done with those taken before.
   Task<std::vector<EventPtr>> take();
+  // Ends the subscription at once, and drops its events.
+  void evict(Error error);
   Future<> evicted() const { return evicted_; }
+  // Whether the subscriber waits for more, or has lately read some of what it has taken.
+  bool is_reading() const { return !awaiting_.expired() || is_reading_(); }
+  // These count an event or a spool once it is added, and once the subscriber is done with it.
+  uint64_t added() const { return removed_ + queue_.size(); }
+  uint64_t delivered() const { return delivered_; }
+  // When take() last returned.
+  Instant taken_at() const { return taken_at_; }
   Backlog& backlog() const { return backlog_; }
 
  private:
@@ -39,14 +48,17 @@ class Outbox {
   };
 
   Task<std::vector<EventPtr>> take_spooled();
-  void evict();
 
   Runtime& runtime_;
   Backlog& backlog_;
+  ReadingTest is_reading_;
   Backlog::Account account_;
   Future<> evicted_;
   std::deque<std::variant<EventPtr, Spooled>> queue_;
   size_t taken_ = 0;
+  uint64_t removed_ = 0;  // From the queue.
+  uint64_t delivered_ = 0;
+  Instant taken_at_ = runtime_.now();
   size_t rows_ = 0;
   size_t events_bytes_ = 0;
   bool has_spool_ = false;

@@ -1,10 +1,22 @@
 #include "window/subscribe/subscriber.h"
 
-namespace millrace::window {
+#include "base/handle.h"
 
-Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& backlog,
+namespace millrace::window {
+namespace {
+
+constexpr Duration kPurgeCheckPeriod = 50ms;
+// A VACUUM waits this long for a subscriber that reads nothing.
+constexpr Duration kStallPatience = 5s;
+
+}  // namespace
+
+Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& backlog, All& all,
                        const SubscribeRequest& request)
-    : outbox_(context.runtime, backlog, request.is_reading) {
+    : runtime_(context.runtime),
+      began_at_(runtime_.now()),
+      place_(on_release([&all, place = all.insert(all.end(), this)] { all.erase(place); })),
+      outbox_(context.runtime, backlog, request.is_reading) {
   std::map<uint32_t, ViewSubscription::Options> options;
   for (const ViewPtr& view : request.views) {
     const auto from =
@@ -43,6 +55,42 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
 
 std::string Subscriber::cursor_suffix(const Event& event) const {
   return event.cursor.empty() ? "" : views_.at(event.view->id).cursor_suffix();
+}
+
+Task<std::monostate> Subscriber::purge(Runtime& runtime, const All& all, PurgeSubscribers request) {
+  const Future<> ended(runtime);
+  std::shared_ptr<void> awaited = on_release([ended] { ended.set(); });
+  for (Subscriber* one : all) {
+    const auto views = std::views::values(one->views_);
+    if (one->began_at_ < Instant(request.began_before) &&
+        std::ranges::count(views, request.table, &ViewSubscription::table) > 0)
+      one->tasks_.spawn(one->catch_up_or_end(request, awaited));
+  }
+  awaited.reset();
+  co_await ended;
+  co_return {};
+}
+
+// Its events until that restatement may have erased rows. They cannot be filtered, since a row need not show
+// its key. It loses nothing by being ended, since it can resume.
+Task<> Subscriber::catch_up_or_end(PurgeSubscribers request, std::shared_ptr<void> awaited) {
+  const std::shared_ptr<void> until_done = std::move(awaited);
+  const auto has_followed = [&](const ViewSubscription& view) {
+    return view.table() != request.table || view.has_followed(request.restated);
+  };
+  const Instant asked_at = runtime_.now();
+  std::optional<uint64_t> stale;  // How many of the outbox's events.
+  for (Instant read_at = asked_at; !outbox_.evicted().ready(); co_await sleep(runtime_, kPurgeCheckPeriod)) {
+    if (!stale && std::ranges::all_of(std::views::values(views_), has_followed)) stale = outbox_.added();
+    if (stale && outbox_.delivered() >= *stale) co_return;
+    const Instant now = runtime_.now();
+    read_at = outbox_.is_reading() ? now : std::max(read_at, outbox_.taken_at());
+    if (now - read_at < kStallPatience && now - asked_at < PurgeSubscribers::kPatience) continue;
+    ++runtime_.metrics()["window_subscribers_evicted_total"];
+    outbox_.evict(Error(
+        sqlstate::kUnavailable,
+        "VACUUM has ended this subscription, since it was behind an erasure: resume from its last cursor"));
+  }
 }
 
 Task<> Subscriber::report_progress(Signal& heartbeat) {

@@ -175,9 +175,10 @@ void ViewSubscription::begin_following(const partition::ClockState& marks) {
     sender_.begin_restatement(marks.restatements.done);
   history_waits_until_ = context_.runtime.now() + kChangesFirstFor;
   if (after_) passed_through_ = marks.seal();
+  // The cursor may be amid an older restatement, and the result log's finals may still have erased rows.
   const EndSet altered =
       changed_windows(*context_.catalog.state(), *view_, marks,
-                      {.through = std::max(cursor.restated, cursor.restating)}, Copy::kSent)
+                      {.through = std::max({cursor.restated, cursor.restating, last_erasure_})}, Copy::kSent)
           .ends();
   history_through_ = altered.empty() ? kBeginningOfTime : altered.hull().end - 1us;
   changes_.emplace(

@@ -23,6 +23,9 @@ class ViewSubscription {
   // Never ends, except by failing the outbox.
   Task<> run();
   void report_progress();
+  partition::TableId table() const { return view_->table(); }
+  // Whether all that it sends from now on has that restatement.
+  bool has_followed(uint32_t restated) const { return changes_ && changes_->followed() >= restated; }
   std::string cursor_suffix() const { return Cursor::suffix_for(began_after_, chose_beginning_); }
 
  private:

@@ -32,6 +32,7 @@ struct Run {
   std::map<uint32_t, std::shared_ptr<SharedRows>> shared;  // By Shared::number.
   Duration waited_for_turn{};                              // For its present one.
   std::map<uint32_t, Expr> scalars;  // What each Plan::Scalar has last given, by its parameter.
+  std::optional<Error> eviction;     // Of one of its subscriptions. No row that is at hand may then be given.
 };
 
 // Lives on the event loop, and leaves real work to the workers.

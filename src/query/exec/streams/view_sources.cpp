@@ -163,7 +163,9 @@ class SubscriptionStream : public Stream {
         gives_empty_finals_(gives_empty_finals),
         through_(request.after.empty() ? request.from : window::Cursor::parse(request.after[0]).through),
         outputs_(window::parse_plan(request.views.front()->plan).outputs),
-        subscription_(run.engine.windows.subscribe(std::move(request))) {}
+        subscription_(run.engine.windows.subscribe(std::move(request))) {
+    tasks_.spawn(await_eviction());
+  }
 
   Task<std::optional<Batch>> next() override {
     while (ready_.empty()) {
@@ -182,6 +184,16 @@ class SubscriptionStream : public Stream {
   }
 
  private:
+  Task<> await_eviction() {
+    co_await subscription_->evicted();
+    ready_.clear();
+    try {
+      co_await subscription_->next();
+    } catch (const Error& error) {
+      run_.eviction = error;
+    }
+  }
+
   // A window's first message takes nothing back.
   bool is_left_out(const window::Event& event) const {
     if (gives_empty_finals_ || !event.whole || event.error || event.rows.rows > 0 || last_row_.rows > 0)
@@ -254,6 +266,7 @@ class SubscriptionStream : public Stream {
   std::unique_ptr<window::Subscription> subscription_;
   std::deque<Batch> ready_;
   Batch last_row_;
+  TaskScope tasks_;
 };
 
 }  // namespace
