@@ -1,13 +1,14 @@
 """AS_OF(..., closed => 'right'), for readings that are stamped at the end of their interval."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
+from harness.erasure import previous_release, upgrade
 from harness.meters import at, next_with, subscribe
 
 _numbers = itertools.count()
@@ -120,13 +121,57 @@ def test_summaries_of_hours_give_what_the_records_do(bills: Bills) -> None:
        JOIN AS_OF({t}_price, r.stamp) USING (meter)""",
     """WITH priced AS (SELECT ts AS stamp, cents FROM {t} JOIN AS_OF({t}_price, ts) USING (meter))
        SELECT * FROM TUMBLE(priced, stamp, '1 hour', closed => 'right')""",
+    "SELECT * FROM TUMBLE({t}_priced, stamp, '1 hour', closed => 'right')",
+    "CREATE VIEW {t}_v AS SELECT * FROM TUMBLE({t}_priced, stamp, '1 hour', closed => 'right')",
+    "SELECT * FROM {t}_hours JOIN AS_OF({t}_price, stamp) USING (meter)",
+    "SELECT * FROM {t}_hours AS h (meter, other) JOIN AS_OF({t}_price, other) USING (meter)",
+    """SELECT * FROM (SELECT meter, ts FROM TUMBLE({t}, ts, '1 hour', closed => 'right')) r (meter, stamp)
+       JOIN AS_OF({t}_price, stamp) USING (meter)""",
+    """SELECT * FROM TUMBLE({t}, ts, '1 hour', closed => 'right') r (meter, stamp)
+       JOIN AS_OF({t}_price, stamp) USING (meter)""",
+    """WITH priced (stamp) AS (SELECT ts FROM {t} JOIN AS_OF({t}_price, ts) USING (meter))
+       SELECT * FROM TUMBLE(priced, stamp, '1 hour', closed => 'right')""",
+    """WITH priced AS (SELECT ts::timestamptz AS stamp FROM {t} JOIN AS_OF({t}_price, ts) USING (meter))
+       SELECT * FROM TUMBLE(priced, stamp, '1 hour', closed => 'right')""",
+    """WITH priced AS (SELECT now() AS stamp
+                       UNION ALL SELECT ts FROM {t} JOIN AS_OF({t}_price, ts) USING (meter))
+       SELECT * FROM TUMBLE(priced, stamp, '1 hour', closed => 'right')""",
     """SELECT * FROM HOP({t}, ts, '1 hour', '2 hours', closed => 'right') r
        WHERE EXISTS (SELECT FROM AS_OF({t}_price, r.ts) p WHERE p.meter = r.meter)"""])
 def test_a_join_beside_such_a_window_must_name_its_side(shared_cluster: Cluster, statement: str) -> None:
     bills = Bills(shared_cluster[0], False)
+    bills.sql("CREATE VIEW {t}_priced (stamp) AS SELECT ts FROM {t} JOIN AS_OF({t}_price, ts) USING (meter)")
+    bills.sql("""CREATE VIEW {t}_hours (meter, stamp) AS
+                 SELECT meter, ts FROM TUMBLE({t}, ts, '1 hour', closed => 'right')""")
     with pytest.raises(psycopg.errors.InvalidParameterValue,
                        match=r"AS_OF\(\w+, \w+, closed => 'right'\).* AS_OF\(\w+, \w+, closed => 'left'\)"):
         bills.sql(statement.replace("{query}", bills.query("")))
+
+
+def test_views_of_the_previous_release_keep_their_joins(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = previous_release(make_cluster())
+    bills = Bills(cluster[0], True)
+    bills.sql("CREATE MATERIALIZED VIEW {t}_saved WITH (retention = '1 year') AS " + bills.query(""))
+    bills.sql("CREATE VIEW {t}_plain AS " + bills.query(""))
+    bills.sql("CREATE VIEW {t}_priced AS SELECT ts, cents FROM {t} JOIN AS_OF({t}_price, ts) USING (meter)")
+    bills.sql("""CREATE VIEW {t}_nested AS SELECT window_start, cents
+                 FROM TUMBLE({t}_priced, ts, '1 minute', closed => 'right')""")
+    bills.sql(f"CALL seal('{{t}}', '{at(600)}')")
+    upgrade(cluster)
+    bills.create("right")
+    bills.change_second_price(25)
+    assert [bills.cents(f"{{t}}_{view}") for view in ("saved", "plain", "nested")] == 3 * [[25, 30, 40]]
+    assert bills.cents("{t}_right") == [10, 25, 30]
+
+
+@pytest.mark.parametrize("past_the_edge, readings", [(0, 2), (0.000001, 1)])
+def test_an_erasure_ends_the_bills_through_its_time_and_spares_the_later_ones(
+        shared_cluster: Cluster, past_the_edge: float, readings: int) -> None:
+    bills = Bills(shared_cluster[0], True)
+    bills.create("right")
+    bills.sql(f"""CALL erase('{{t}}', '{{"meter": 1}}', before => '{at(120 + past_the_edge)}')""")
+    assert bills.sql("SELECT count(*) FROM {t}") == [(readings,)]
+    assert bills.cents("{t}_right") == [30]
 
 
 def test_a_join_by_another_time_need_not(shared_cluster: Cluster) -> None:

@@ -136,7 +136,7 @@ class FromBinder {
       case PG_QUERY__NODE__NODE_RANGE_SUBSELECT: {
         Query query =
             bind_select(level_.binder, &level_, *node.range_subselect->subquery->select_stmt).close();
-        return name_relation(std::move(query), "", node.range_subselect->alias);
+        return name_relation(level_.binder, std::move(query), "", node.range_subselect->alias);
       }
       case PG_QUERY__NODE__NODE_JOIN_EXPR:
         refuse_if(node.join_expr->alias || node.join_expr->join_using_alias, "an alias for a join");
@@ -333,10 +333,11 @@ void rename_columns(std::vector<std::string>& columns, Nodes aliases) {
   std::ranges::copy(strings_of(aliases), columns.begin());
 }
 
-Relation name_relation(Plan plan, std::string table, std::vector<std::string> columns,
+Relation name_relation(Binder& binder, Plan plan, std::string table, std::vector<std::string> columns,
                        const PgQuery__Alias* alias) {
   if (alias) {
     table = alias->aliasname;
+    binder.interval_ends.note_aliases(strings_of(MILLRACE_LIST(*alias, colnames)), columns);
     rename_columns(columns, MILLRACE_LIST(*alias, colnames));
   }
   Scope scope;
@@ -345,8 +346,9 @@ Relation name_relation(Plan plan, std::string table, std::vector<std::string> co
   return {std::move(plan), std::move(scope)};
 }
 
-Relation name_relation(Query query, std::string table, const PgQuery__Alias* alias) {
-  Relation rows = name_relation(std::move(query.plan), std::move(table), std::move(query.names), alias);
+Relation name_relation(Binder& binder, Query query, std::string table, const PgQuery__Alias* alias) {
+  Relation rows =
+      name_relation(binder, std::move(query.plan), std::move(table), std::move(query.names), alias);
   for (size_t i = 0; i < query.modifiers.size(); ++i) rows.scope.names[i].modifier = query.modifiers[i];
   return rows;
 }

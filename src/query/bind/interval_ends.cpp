@@ -1,5 +1,6 @@
 #include "query/bind/interval_ends.h"
 
+#include <algorithm>
 #include <ranges>
 #include <vector>
 
@@ -7,18 +8,35 @@
 
 namespace millrace::query {
 
+std::optional<std::string> column_under_casts(const Node& value) {
+  if (is(&value, PG_QUERY__NODE__NODE_TYPE_CAST)) return column_under_casts(*value.type_cast->arg);
+  if (!is(&value, PG_QUERY__NODE__NODE_COLUMN_REF)) return std::nullopt;
+  const Node* last = MILLRACE_LIST(*value.column_ref, fields).back();
+  return is(last, PG_QUERY__NODE__NODE_STRING) ? std::optional<std::string>(last->string->sval)
+                                               : std::nullopt;
+}
+
 void IntervalEnds::note_alias(const std::string& alias, const std::string& column) {
   if (alias != column) aliases_.emplace(alias, column);
 }
 
-void IntervalEnds::note_window(const std::string& column) {
-  windows_.merge(names_of(column));
-  check();
+void IntervalEnds::note_aliases(std::span<const std::string> aliases, std::span<const std::string> columns) {
+  for (size_t i = 0; i < std::min(aliases.size(), columns.size()); ++i) note_alias(aliases[i], columns[i]);
 }
 
-void IntervalEnds::note_join(const std::string& dimension, const std::string& column) {
-  for (const std::string& name : names_of(column)) joins_.try_emplace(name, dimension, column);
-  check();
+void IntervalEnds::note_window(const std::string& column, bool is_stored) {
+  for (const std::string& name : names_of(column)) {
+    if (const auto join = joins_.find(name); join != joins_.end() && !is_stored) refuse(join->second);
+    windows_.insert(name);
+  }
+}
+
+void IntervalEnds::note_join(const std::string& dimension, const std::string& column, bool is_stored) {
+  const Join join{dimension, column, is_stored};
+  for (const std::string& name : names_of(column)) {
+    if (windows_.contains(name) && !is_stored) refuse(join);
+    joins_.try_emplace(name, join);
+  }
 }
 
 // The column's name, and those that it had further inside.
@@ -34,16 +52,12 @@ std::set<std::string> IntervalEnds::names_of(const std::string& column) const {
   return names;
 }
 
-void IntervalEnds::check() const {
-  for (const std::string& name : windows_) {
-    const auto join = joins_.find(name);
-    if (join == joins_.end()) continue;
-    throw Error(sqlstate::kInvalidParameter,
-                "beside a window with closed => 'right', AS_OF must say which row a record at the end of an "
-                "interval joins; write AS_OF({0}, {1}, closed => 'right') for the row that was in force "
-                "during that interval, or AS_OF({0}, {1}, closed => 'left') for one that starts at its end",
-                join->second.first, join->second.second);
-  }
+void IntervalEnds::refuse(const Join& join) {
+  throw Error(sqlstate::kInvalidParameter,
+              "beside a window with closed => 'right', AS_OF must say which row a record at the end of an "
+              "interval joins; {2}write AS_OF({0}, {1}, closed => 'right') for the row that was in force "
+              "during that interval, or AS_OF({0}, {1}, closed => 'left') for one that starts at its end",
+              join.dimension, join.column, join.is_stored ? "in the view that has this join, " : "");
 }
 
 }  // namespace millrace::query

@@ -5,29 +5,45 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
+#include <span>
 #include <string>
+
+#include "query/parse/syntax.h"
 
 namespace millrace::query {
 
-// It goes by the names of columns, so it follows them through subqueries in either direction. Each note may
-// throw.
+// The name of the column that a value is, perhaps under casts. Nothing for any other value.
+std::optional<std::string> column_under_casts(const Node& value);
+
+// It goes by the names of columns, so it follows them through subqueries and views in either direction.
 class IntervalEnds {
  public:
   void note_alias(const std::string& alias, const std::string& column);
+  // The first columns get these names, in order.
+  void note_aliases(std::span<const std::string> aliases, std::span<const std::string> columns);
+
+  // Each of the next two throws if it meets the other, unless it `is_stored`. So a stored view keeps its
+  // joins, but a statement cannot put such a window over one that names no side.
   // A window that is closed on the right goes by this column.
-  void note_window(const std::string& column);
+  void note_window(const std::string& column, bool is_stored);
   // An AS_OF without `closed` goes by this column.
-  void note_join(const std::string& dimension, const std::string& column);
+  void note_join(const std::string& dimension, const std::string& column, bool is_stored);
 
  private:
+  struct Join {
+    std::string dimension;
+    std::string column;
+    bool is_stored;
+  };
+
   std::set<std::string> names_of(const std::string& column) const;
-  void check() const;
+  [[noreturn]] static void refuse(const Join& join);
 
   std::multimap<std::string, std::string> aliases_;
   std::set<std::string> windows_;
-  std::map<std::string, std::pair<std::string, std::string>>
-      joins_;  // By name: the dimension and the column.
+  std::map<std::string, Join> joins_;  // By each name of its column.
 };
 
 }  // namespace millrace::query

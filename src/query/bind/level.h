@@ -134,9 +134,9 @@ Relation bind_table_function(Level& level, const PgQuery__RangeFunction& functio
 Plan bind_series(Level& level, Nodes args);
 void rename_columns(std::vector<std::string>& columns, Nodes aliases);
 // Gives a plan's columns their names, as changed by `alias` if there is one.
-Relation name_relation(Plan plan, std::string table, std::vector<std::string> columns,
+Relation name_relation(Binder& binder, Plan plan, std::string table, std::vector<std::string> columns,
                        const PgQuery__Alias* alias);
-Relation name_relation(Query query, std::string table, const PgQuery__Alias* alias);
+Relation name_relation(Binder& binder, Query query, std::string table, const PgQuery__Alias* alias);
 
 // The value that a column of `owner` has at `level`, which is `owner` or inside it.
 Expr mention(const Level& level, Level& owner, const Expr& column);

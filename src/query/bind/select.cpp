@@ -91,6 +91,7 @@ Query bind_set_operation(Level& level, const Select& select) {
   if (left.values.size() != right.values.size()) {
     throw Error(code::kSyntax, "each query of a set operation must have the same number of columns");
   }
+  level.binder.interval_ends.note_aliases(left.names, right.names);
   const std::vector<Type> types = common_types({left.values, right.values}, "UNION");
   Query first = std::move(left).close(types, level.context());
   Plan second = std::move(right).close(types, level.context()).plan;
@@ -159,7 +160,8 @@ class SelectBinder {
     if (select_.larg || select_.n_values_lists > 0) {
       Query query = select_.larg ? bind_set_operation(level_, select_)
                                  : bind_values(level_, MILLRACE_LIST(select_, values_lists), defaults);
-      Relation rows = name_relation(std::move(query.plan), "", std::move(query.names), nullptr);
+      Relation rows =
+          name_relation(level_.binder, std::move(query.plan), "", std::move(query.names), nullptr);
       level_.scope = std::move(rows.scope);
       add_all_columns("");
       return std::move(rows.plan);
@@ -192,8 +194,8 @@ class SelectBinder {
     syntax_.push_back(target.val);
     values_.push_back(bind_expr(level_, *target.val, {"SELECT", true, true}));
     names_.push_back(*target.name ? target.name : column_name_for(*target.val));
-    if (is(target.val, PG_QUERY__NODE__NODE_COLUMN_REF))
-      level_.binder.interval_ends.note_alias(names_.back(), column_name_for(*target.val));
+    if (const std::optional<std::string> column = column_under_casts(*target.val))
+      level_.binder.interval_ends.note_alias(names_.back(), *column);
     modifiers_.push_back(modifier_of(level_.scope, *target.val));
   }
 

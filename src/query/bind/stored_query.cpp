@@ -175,7 +175,10 @@ Query bind_plain_view(Binder& binder, const PlainView& view) {
     binder.hides_rows = true;
   }
   names.resize(view.columns.size());
-  std::ranges::transform(view.columns, names.begin(), &Field::name);
+  for (size_t i = 0; i < names.size(); ++i) {
+    binder.interval_ends.note_alias(view.columns[i].name, names[i]);
+    names[i] = view.columns[i].name;
+  }
   modifiers.resize(names.size());
   return {std::move(rows), std::move(names), std::move(modifiers)};
 }

@@ -27,9 +27,9 @@ std::vector<std::string> names_of(const Schema& columns) {
   return names;
 }
 
-Relation named(Plan plan, const std::string& table, const PgQuery__Alias* alias) {
+Relation named(Binder& binder, Plan plan, const std::string& table, const PgQuery__Alias* alias) {
   std::vector<std::string> columns = names_of(plan.source_columns);
-  return name_relation(std::move(plan), table, std::move(columns), alias);
+  return name_relation(binder, std::move(plan), table, std::move(columns), alias);
 }
 
 void mark_columns(Scope& scope, std::span<const uint32_t> key, const ColumnRules& rules) {
@@ -48,7 +48,7 @@ Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, cons
   if (FormerColumns* former = binder.environment.former_columns; aside && former != nullptr)
     former->narrow_aside(columns);
   Relation relation =
-      named(Plan(TableScan{table, row_range(0, columns.size()), aside}, columns), name, alias);
+      named(binder, Plan(TableScan{table, row_range(0, columns.size()), aside}, columns), name, alias);
   if (aside) return relation;
   mark_columns(relation.scope, table->key, table->rules);
   relation.scope.record_order.push_back(relation.plan.column(table->event_time));
@@ -63,7 +63,7 @@ std::optional<Relation> find_with_query(Level& level, const std::string& name, c
     const auto found = owner->with_queries.find(name);
     if (found == owner->with_queries.end()) continue;
     level.binder.note_copy(found->second.plan);
-    return name_relation(found->second, name, alias);
+    return name_relation(level.binder, found->second, name, alias);
   }
   return std::nullopt;
 }
@@ -76,27 +76,29 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
     binder.environment.require(Right::kRead, view->id, name);
     if (const auto table = catalog::find(state.tables, view->table)) table->check_is_whole();
     binder.reads_records = true;
-    Relation windows = named(bind_materialized_view(binder, view), name, alias);
+    Relation windows = named(binder, bind_materialized_view(binder, view), name, alias);
     windows.scope.names.back().is_hidden = true;
     return windows;
   }
   if (const auto table = catalog::find(state.reference_tables, name)) {
     binder.environment.require(Right::kRead, table->id, name);
     binder.needs_confirmed_catalog = true;
-    Relation rows = named(Plan(reference_rows(table, table->columns.size()), table->columns), name, alias);
+    Relation rows =
+        named(binder, Plan(reference_rows(table, table->columns.size()), table->columns), name, alias);
     mark_columns(rows.scope, table->key, table->rules);
     return rows;
   }
   if (const auto view = catalog::find(state.plain_views, name)) {
     binder.environment.require(Right::kRead, view->id, name);
-    return name_relation(bind_plain_view(binder, *view), name, alias);
+    return name_relation(binder, bind_plain_view(binder, *view), name, alias);
   }
   const partition::TablePtr table = state.table_of_aside(name);
   return table ? std::optional(scan(binder, table, true, name, alias)) : std::nullopt;
 }
 
-std::optional<Relation> find_virtual(const Environment& environment, std::string_view schema,
-                                     const std::string& name, const PgQuery__Alias* alias) {
+std::optional<Relation> find_virtual(Binder& binder, std::string_view schema, const std::string& name,
+                                     const PgQuery__Alias* alias) {
+  const Environment& environment = binder.environment;
   for (const VirtualTable& table : *environment.virtual_tables) {
     if (table.name != name || table.schema != (schema.empty() ? "pg_catalog" : schema)) continue;
     if (schema.empty()) environment.bare_system_names.insert(name);
@@ -107,7 +109,7 @@ std::optional<Relation> find_virtual(const Environment& environment, std::string
     };
     Query all{Plan(Opaque{table.schema + "." + name, open}, table.columns), names_of(table.columns)};
     if (environment.former_columns != nullptr) environment.former_columns->narrow(table, all);
-    return name_relation(std::move(all), name, alias);
+    return name_relation(binder, std::move(all), name, alias);
   }
   return std::nullopt;
 }
@@ -122,13 +124,12 @@ Relation find_relation(Level& level, std::string_view schema, const std::string&
   std::optional<Relation> found;
   if (schema.empty()) found = find_with_query(level, name, alias);
   // The system's own come first. A stored view knows only the relations that it was made from.
-  if (!found && !is_in_stored_view(level))
-    found = find_virtual(level.binder.environment, schema, name, alias);
+  if (!found && !is_in_stored_view(level)) found = find_virtual(level.binder, schema, name, alias);
   const bool searches_public =
       is_in_stored_view(level) || level.binder.environment.settings.show("search_path") != "pg_catalog";
   if (!found && (schema.empty() ? searches_public : schema == "public"))
     found = find_in_catalog(level.binder, name, alias);
-  if (!found) found = find_virtual(level.binder.environment, schema, name, alias);
+  if (!found) found = find_virtual(level.binder, schema, name, alias);
   if (!found) throw undefined_relation(schema.empty() ? name : fmt::format("{}.{}", schema, name));
   return std::move(*found);
 }
@@ -230,19 +231,16 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   columns.reserve(rows.plan.width());
   for (const Scope::Name& name : rows.scope.names) columns.push_back(name.column);
   columns.insert(columns.end(), {"window_start", "window_end"});
-  Relation windowed = name_relation(std::move(rows.plan), table.back(), std::move(columns), alias);
+  Relation windowed = name_relation(binder, std::move(rows.plan), table.back(), std::move(columns), alias);
   for (size_t i = 0; i < rows.scope.names.size(); ++i) {
     Scope::Name& name = windowed.scope.names[i];
     name.modifier = rows.scope.names[i].modifier;
     name.is_hidden =
         rows.scope.names[i].is_hidden || name.column == "window_start" || name.column == "window_end";
   }
-  if (spec.is_closed_right) {
-    const std::string& shown = windowed.scope.names[time - rows.scope.names.data()].column;
-    binder.interval_ends.note_alias(shown, column);
-    // A view's windows have bounds of the same names, which are no record's time.
-    if (column != "window_start" && column != "window_end") binder.interval_ends.note_window(shown);
-  }
+  // A view's windows have bounds of the same names, which are no record's time.
+  if (spec.is_closed_right && column != "window_start" && column != "window_end")
+    binder.interval_ends.note_window(column, is_in_stored_view(level));
   windowed.scope.record_order = std::move(rows.scope.record_order);
   return windowed;
 }
@@ -263,13 +261,9 @@ Relation bind_as_of(Level& level, const PgQuery__FuncCall& call, const PgQuery__
   if (args[2] != nullptr) refuse_until_finalized("closed in AS_OF");
   if (is_closed_right(level.binder, args[2])) time = expr::call(window::kJustBefore, {std::move(time)});
   Relation rows = rows_in_force(std::move(dimension), table.back(), time);
-  // Stored views keep their joins, and nobody can be asked for `closed` while it is refused.
-  if (args[2] == nullptr && !is_in_stored_view(level) && is_finalized()) {
-    const Node* written = args[1];
-    while (is(written, PG_QUERY__NODE__NODE_TYPE_CAST)) written = written->type_cast->arg;
-    if (is(written, PG_QUERY__NODE__NODE_COLUMN_REF))
-      level.binder.interval_ends.note_join(table.back(), name_argument(level.binder, *written).back());
-  }
+  // Nobody can be asked for `closed` while it is refused.
+  if (const auto column = column_under_casts(*args[1]); column && args[2] == nullptr && is_finalized())
+    level.binder.interval_ends.note_join(table.back(), *column, is_in_stored_view(level));
   add_scalars(inner, rows.plan);
   return rows;
 }
@@ -297,7 +291,7 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
 
   binder.subscribes = true;
   const Opaque source{"a subscription to " + name, SubscriptionSource{request}, true};
-  Relation rows = named(Plan(source, subscription_columns(*view)), "subscribe", alias);
+  Relation rows = named(binder, Plan(source, subscription_columns(*view)), "subscribe", alias);
   // A statement's columns are described before its parameters have values, so only a literal can add to `*`.
   const bool shows_changes =
       request.emit == window::Emit::kChanges && is(args[1], PG_QUERY__NODE__NODE_A_CONST);
@@ -326,7 +320,7 @@ Relation bind_unnest(Level& level, const PgQuery__RangeFunction& function, const
   if (!unnest.of_object) columns.erase(columns.begin());
   if (!function.ordinality) columns.pop_back();
   add_scalars(inner, plan);
-  Relation rows = name_relation(std::move(plan), name, std::move(columns), function.alias);
+  Relation rows = name_relation(level.binder, std::move(plan), name, std::move(columns), function.alias);
   if (rows.scope.names.size() == 1) {  // The function's own name then stands for its value too.
     Scope::Name whole = rows.scope.names[0];
     whole.column = whole.table;
@@ -384,7 +378,7 @@ Relation bind_table_function(Level& level, const PgQuery__RangeFunction& functio
   if (name == "as_of") return bind_as_of(level, call, function.alias);
   if (name == "subscribe") return bind_subscription(level.binder, call, function.alias);
   if (name != "generate_series") unsupported(fmt::format("function {} in FROM", name));
-  return name_relation(bind_series(level, MILLRACE_LIST(call, args)), name,
+  return name_relation(level.binder, bind_series(level, MILLRACE_LIST(call, args)), name,
                        {function.alias ? function.alias->aliasname : name}, function.alias);
 }
 

@@ -65,6 +65,7 @@ void bind_with(Level& level, const PgQuery__WithClause* with, const ProtobufCMes
     const PgQuery__CommonTableExpr& named = *node->common_table_expr;
     refuse_if(!is(named.ctequery, PG_QUERY__NODE__NODE_SELECT_STMT), "a write in WITH");
     Query query = bind_select(level.binder, &level, *named.ctequery->select_stmt).close();
+    level.binder.interval_ends.note_aliases(strings_of(MILLRACE_LIST(named, aliascolnames)), query.names);
     rename_columns(query.names, MILLRACE_LIST(named, aliascolnames));
     level.binder.infer_parameters(query.plan);
     const size_t depth = depth_of(query.plan);

@@ -193,7 +193,7 @@ SELECT * FROM AS_OF(r, now());
 SELECT * FROM AS_OF(plain, now());
 > ERROR 42809: AS_OF needs a dimension, and "plain" is not one; a dimension is a table WITH (valid_from = ...)
 SELECT * FROM AS_OF(topology);
-> ERROR 42883: the arguments of AS_OF are (dimension, time)
+> ERROR 42883: the arguments of AS_OF are (dimension, time, closed)
 SELECT * FROM AS_OF(topology, 5);
 > ERROR 42804: the time of AS_OF must be a timestamp, not integer
 SELECT * FROM r RIGHT JOIN AS_OF(topology, ts) t USING (meter);
