@@ -1,12 +1,18 @@
 """Each window of a result joins one state of its dimensions."""
 
+import itertools
 import random
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
-from harness.cluster import Cluster
+import pytest
+
+from harness.cluster import Cluster, eventually
 from harness.meters import Meters, at, reading, subscribe
+from harness.postgres import ask
 
 
 def join_homes_and_towns(cluster: Cluster) -> Meters:
@@ -53,3 +59,41 @@ def test_a_meter_is_in_one_group_of_each_revision(cluster: Cluster) -> None:
                 assert len(message["rows"]) <= 6
             elif message.get("window_end") == at(110):
                 break
+
+
+@pytest.mark.parametrize("options", ["", "WITH (retention = '1 year')"], ids=["view", "rollup"])
+def test_views_on_views_join_one_price_while_a_node_is_lost(cluster: Cluster, options: str) -> None:
+    """All meters have the same price, which keeps changing."""
+    meters, node = Meters(cluster[0], view=False, partitions=12), cluster[0]
+    node.sql("CREATE TABLE price (since timestamptz PRIMARY KEY, cents int) WITH (valid_from = 'since')")
+    node.sql("INSERT INTO price VALUES ('2020-01-01Z', 0)")
+    node.sql(f"""CREATE MATERIALIZED VIEW v {options} AS
+                 SELECT window_start, meter, min(cents) AS low, max(cents) AS high
+                 FROM TUMBLE({meters.table}, ts, '2 seconds') CROSS JOIN AS_OF(price, ts) GROUP BY 1, 2""")
+    node.sql("""CREATE MATERIALIZED VIEW above AS SELECT window_start, min(low) AS low, max(high) AS high
+                FROM TUMBLE(v, window_start, '20 seconds') GROUP BY 1""")
+    has_ended = threading.Event()
+
+    def change_price() -> None:
+        for cents in itertools.count(1):
+            if has_ended.wait(0.02):
+                return
+            assert ask(writer, f"UPDATE price SET cents = {cents}").error in (None, "57P03")
+
+    def read(view: str) -> list[tuple[str, ...]]:
+        answer = ask(reader, f"SELECT max(high) - min(low) FROM {view} GROUP BY window_start")
+        assert answer.error in (None, "57P03")
+        return answer.rows
+
+    with node.connect() as writer, node.connect() as reader, ThreadPoolExecutor() as pool:
+        changing = pool.submit(change_price)
+        try:
+            for step in range(30):
+                meters.save(*(reading(meter, 2 * step) for meter in range(40)), progress=at(2 * step))
+                if step == 20:
+                    pool.submit(cluster[2].kill)
+                for view in "above", "v":
+                    assert set(eventually(partial(read, view))) == {("0",)}
+        finally:
+            has_ended.set()
+        changing.result()
