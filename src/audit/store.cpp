@@ -160,11 +160,14 @@ uint64_t Store::append(SegmentId id, uint64_t offset, const Bytes& events) {
   (*inventory_)[id] = {end, added.written_at};
 
   if (held == 0 || held / kBlockBytes != end / kBlockBytes) {
-    for (const SegmentId old : expired(*inventory_, section_bytes_)) {
+    const std::vector<SegmentId> oldest = expired(*inventory_, section_bytes_);
+    for (const SegmentId old : oldest) {
       disk_.remove(path_of(old));
       inventory_->erase(old);
       in_spares_.erase(old);
     }
+    // Or a loss of power could bring them back, and leave the section larger than its limit.
+    if (!oldest.empty()) disk_.sync_directory(kFolder);
   }
   return end;
 }
