@@ -36,13 +36,14 @@ class IdleTables : public testing::Test {
   SimulatedCluster cluster{3};
 };
 
-TEST_F(IdleTables, LogNothingAndTakeAWriteAtOnce) {
+TEST_F(IdleTables, LogOnlyTheTimeAndTakeAWriteAtOnce) {
   create(24h);
   cluster.world.run_for(5min);
   Metrics& metrics = cluster.machine(0).runtime().metrics();
   const int64_t syncs = metrics["log_syncs_total"];
   cluster.world.run_for(10min);
-  EXPECT_EQ(metrics["log_syncs_total"], syncs);
+  // Its clock logs the time three times in ten minutes, so that a next leader can tell a rest from an outage.
+  EXPECT_EQ(metrics["log_syncs_total"], syncs + 3);
 
   const Duration began = cluster.world.elapsed();
   EXPECT_EQ(saved(1, 100), 100);
