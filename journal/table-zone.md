@@ -57,4 +57,4 @@ So a session reports `UTC` unless it began after the upgrade was finalized. That
 It is known by its exact text, since drivers and the manual write `SET TimeZone = 'UTC'`. That is reported as `Etc/UTC`, so the pooler restores it beyond doubt. Other poolers were not tried.
 Until the upgrade is finalized, PgBouncer sends nothing for a client that connects with `UTC`, which so gets the table's zone, as in 0.5.0. No node can see that.
 
-0.6 deleted the doubt, since its clusters come from a finalized 0.5.1: see [pooler-1](bugs/pooler-1-pooled-utc-before-finalizing.md).
+In 0.6 the doubt ends at `--finalize`: see [pooler-1](bugs/pooler-1-pooled-utc-before-finalizing.md) and [pooler-2](bugs/pooler-2-a-pooler-outlives-the-stop.md).

@@ -12,8 +12,10 @@
 #include <set>
 #include <span>
 
+#include "base/finalized.h"
 #include "format/parse.h"
 #include "query/parse/errors.h"
+#include "query/pooled_zone.h"
 #include "query/postgres_settings.h"
 
 namespace millrace::query {
@@ -23,8 +25,10 @@ namespace {
 // UTC.
 constexpr std::string_view kUnstatedZone = "Etc/Universal";
 // What SET TimeZone = 'UTC' is reported as. A pooler restores the reported name on its other connections, and
-// a node that still runs 0.5.1 refuses local times after a pooler's plain UTC.
+// plain UTC would be in doubt there.
 constexpr std::string_view kStatedUtc = "Etc/UTC";
+// A third name for UTC, for the zone that is in doubt. It is neither shown nor reported.
+constexpr std::string_view kZoneInDoubt = "Etc/Zulu";
 
 // Gives the value as SHOW prints it, or nothing if it is not valid.
 using Check = std::optional<std::string> (*)(std::string_view value);
@@ -230,11 +234,15 @@ void Settings::reset(std::string_view name) { values_.erase(spelling(name)); }
 
 bool Settings::has(std::string_view name) const { return find_definition(name) != nullptr; }
 
-bool Settings::has_zone() const { return value_of("TimeZone") != kUnstatedZone; }
+bool Settings::has_zone() const {
+  const std::string zone = value_of("TimeZone");
+  return zone != kUnstatedZone && (zone != kZoneInDoubt || is_finalized());
+}
 
 std::string Settings::show(std::string_view name) const {
   std::string value = value_of(name);
-  return value == kUnstatedZone && spelling(name) == "TimeZone" ? "UTC" : std::move(value);
+  const bool stands_for_utc = value == kUnstatedZone || value == kZoneInDoubt;
+  return stands_for_utc && spelling(name) == "TimeZone" ? "UTC" : std::move(value);
 }
 
 std::string Settings::value_of(std::string_view name) const {
@@ -259,6 +267,7 @@ std::map<std::string, std::string> Settings::reported() const {
   }
   std::string& time_zone = settings.at("TimeZone");
   if (values_.contains("TimeZone") && time_zone == "UTC") time_zone = kStatedUtc;
+  if (time_zone == kZoneInDoubt) time_zone = "UTC";
   return settings;
 }
 
@@ -272,6 +281,21 @@ std::optional<Duration> Settings::timeout(std::string_view name) const {
 std::optional<size_t> Settings::size_in_bytes(std::string_view name) const {
   const int64_t kilobytes = *parse_amount(show(name), kKilobytes);
   return kilobytes > 0 ? std::optional<size_t>(kilobytes << 10) : std::nullopt;
+}
+
+void take_utc_from_pooler(Settings& settings) {
+  settings.reset("TimeZone");
+  // A pooler that is configured to state UTC leaves no doubt.
+  if (!settings.has_zone() || settings.show("TimeZone") != "UTC") settings.set("TimeZone", kZoneInDoubt);
+}
+
+bool is_zone_in_doubt(const Settings& settings) {
+  return !settings.has_zone() && settings.reported().at("TimeZone") == "UTC";
+}
+
+std::optional<std::string> zone_by_table(const Settings& settings,
+                                         const std::optional<std::string>& table_zone) {
+  return table_zone && table_zone != "UTC" && is_zone_in_doubt(settings) ? std::nullopt : table_zone;
 }
 
 std::string date_order_in(std::string_view date_style) {

@@ -22,6 +22,16 @@ std::vector<std::string> consequences_of_finalizing(const catalog::State& state)
         "local time in that hour is invalid, unless the producer or a transform adds its offset.",
         fmt::join(names, ", ")));
   }
+  const auto has_local_zone = [](const auto& table) {
+    return table.second->options.zone.value_or("UTC") != "UTC";
+  };
+  if (std::ranges::any_of(state.tables, has_local_zone)) {
+    sentences.emplace_back(
+        "A connection pooler's UTC counts as its client's own. First restart any pooler that has run since "
+        "0.5.0, or since before 0.5.1 was finalized. Otherwise the local times of its clients that state no "
+        "zone "
+        "are stored as UTC, and not in their table's zone.");
+  }
   return sentences;
 }
 

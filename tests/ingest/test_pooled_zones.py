@@ -5,7 +5,8 @@ from collections.abc import Callable
 import psycopg
 import pytest
 
-from harness.cluster import Cluster, eventually
+from harness.cluster import PROGRAM, Cluster, eventually
+from harness.erasure import release_0_5_0
 from harness.meters import Meters
 from harness.pooler import running_pooler
 from harness.postgres import Connection
@@ -45,10 +46,51 @@ def test_an_upgrade_and_the_way_back_move_no_local_time(make_cluster: Callable[.
                 each.restart()
             cluster.await_health()
             assert insert(old_pooler) == insert(later_pooler) == "INSERT 0 1"
-        eventually(lambda: cluster.run("upgrade", "--finalize", check=False).returncode == 0)
+        eventually(lambda: cluster.run("upgrade", "--finalize", "--yes", check=False).returncode == 0)
         node.restart()
         cluster.await_health()
         assert insert(old_pooler) == "INSERT 0 1"
+
+
+def test_a_pooler_that_has_run_since_0_5_0_moves_no_local_time(make_cluster: Callable[..., Cluster],
+                                                               monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delenv("PGTZ", raising=False)
+    cluster = release_0_5_0(make_cluster())
+    node = cluster[0]
+    table = Meters(node, BERLIN, view=False, partitions=1).table
+    node.sql(f"ALTER TABLE {table} ADD COLUMN seen timestamptz")
+    insert = f"INSERT INTO {table} (meter, ts) VALUES (%s, %s)".encode()
+
+    def connected(pooler: str) -> Connection | None:
+        try:
+            client = psycopg.connect(pooler, autocommit=True, prepare_threshold=None)
+            client.execute("SELECT 1")
+            return client
+        except psycopg.OperationalError:
+            return None  # The pooler has not yet noticed the restart.
+
+    with running_pooler(node) as pooler:
+        with psycopg.connect(pooler, autocommit=True) as client:
+            client.execute(insert, (1, NOON))
+        cluster.program = PROGRAM
+        for each in cluster.nodes:
+            each.program = None
+        cluster.restart()
+        later = eventually(lambda: connected(pooler))
+        assert later
+        with later as client:
+            for write in (lambda: client.execute(insert, (2, NOON)),
+                          lambda: client.cursor().executemany(insert, [(2, NOON)] * 3),
+                          lambda: client.execute(f"INSERT INTO {table} VALUES (2, '{NOON}')".encode()),
+                          lambda: client.execute(f"CALL seal('{table}', '{NOON}')".encode()),
+                          lambda: client.execute(f"CALL seal('{table}', %s)".encode(), (NOON,)),
+                          lambda: copy(client, table, f"2,{NOON},")):
+                with pytest.raises(psycopg.DataError, match="in doubt"):
+                    write()
+            client.execute(insert, (3, f"{NOON}+02"))
+        eventually(lambda: "any pooler" in cluster.run("upgrade", "--finalize", check=False, input="").stdout)
+    assert "writes layout 7" in cluster.run("upgrade").stdout
+    assert node.sql(f"SELECT meter, extract(hour FROM ts)::int FROM {table} ORDER BY 1") == [(1, 10), (3, 10)]
 
 
 def copy(client: Connection, table: str, row: str) -> None:

@@ -6,6 +6,7 @@
 #include "query/command/writer.h"
 #include "query/deadline.h"
 #include "query/parse/errors.h"
+#include "query/pooled_zone.h"
 
 namespace millrace::query {
 namespace {
@@ -148,7 +149,7 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
   if (session.settings.has_zone()) {
     options.zone = session.settings.show("TimeZone");
   } else if (target.stream) {
-    options.zone = target.stream->options.zone;
+    options.zone = zone_by_table(session.settings, target.stream->options.zone);
   }
   std::unique_ptr<Writer> writer = co_await open_writer(session, target);
   co_return std::make_unique<CopyIn>(session, std::move(writer), target, std::move(listed),

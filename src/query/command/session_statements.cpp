@@ -2,8 +2,10 @@
 #include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
+#include "base/finalized.h"
 #include "query/command/rowset.h"
 #include "query/parse/errors.h"
+#include "query/pooled_zone.h"
 
 namespace millrace::query {
 
@@ -25,7 +27,15 @@ void forget_named_statements(SessionState& session) {
   session.prepared.erase(session.prepared.upper_bound(""), session.prepared.end());
 }
 
-void apply(Settings& settings, const PgQuery__VariableSetStmt& set) {
+// In PgBouncer's very words, each of whose statements has a semicolon.
+bool is_poolers_utc(const Statement& statement) {
+  return statement.text() == "SET TimeZone='UTC'" && statement.source().starts_with("SET ") &&
+         statement.source().ends_with("';");
+}
+
+void apply(Settings& settings, const Statement& statement) {
+  if (!is_finalized() && is_poolers_utc(statement)) return take_utc_from_pooler(settings);
+  const PgQuery__VariableSetStmt& set = *statement.tree().variable_set_stmt;
   const std::string_view name = set.name;
   switch (set.kind) {
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
@@ -65,11 +75,12 @@ bool is_of_one_transaction(std::string_view name) {
   return absl::StartsWithIgnoreCase({name.data(), name.size()}, "transaction");
 }
 
-std::string run_set(SessionState& session, const PgQuery__VariableSetStmt& set) {
+std::string run_set(SessionState& session, const Statement& statement) {
+  const PgQuery__VariableSetStmt& set = *statement.tree().variable_set_stmt;
   const bool is_local = set.is_local || is_of_one_transaction(set.name);
   if (is_local && !session.in_transaction())
     session.warn(Error(code::kNoTransaction, "this SET only has an effect in a transaction block"));
-  change_settings(session, is_local, [&](Settings& settings) { apply(settings, set); });
+  change_settings(session, is_local, [&](Settings& settings) { apply(settings, statement); });
   const bool resets = set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ||
                       set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL;
   return resets ? "RESET" : "SET";
@@ -155,7 +166,7 @@ std::optional<Command> session_command(const SessionState& session, const Statem
     case PG_QUERY__NODE__NODE_FETCH_STMT:
       return fetch_command(session, *node.fetch_stmt);
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
-      return tagged([&](SessionState& state) { return run_set(state, *node.variable_set_stmt); });
+      return tagged([statement](SessionState& state) { return run_set(state, statement); });
     case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
       return transaction_command(*node.transaction_stmt);
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:

@@ -3,6 +3,7 @@
 #include "catalog/access/tombstones.h"
 #include "query/command/rowset.h"
 #include "query/parse/errors.h"
+#include "query/pooled_zone.h"
 
 namespace millrace::query {
 namespace {
@@ -256,7 +257,17 @@ void Session::group_statements() {
 }
 
 Error Session::as_told(const Error& error, bool can_roll_back) const {
-  return state_->effects.as_told(error, can_roll_back && state_->block);
+  const Error explained =
+      error.is("22007") && is_zone_in_doubt(state_->settings)
+          ? Error(
+                error.code(),
+                "{}. This session's zone is in doubt until the upgrade is finalized, since a PgBouncer that "
+                "has "
+                "run since 0.5.0 asks for UTC also for clients that state no zone. Restart such a pooler. To "
+                "state UTC, name it Etc/UTC",
+                error.message())
+          : error;
+  return state_->effects.as_told(explained, can_roll_back && state_->block);
 }
 
 void Session::group_statements_of_text() {

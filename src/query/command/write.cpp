@@ -13,6 +13,7 @@
 #include "query/parse/errors.h"
 #include "query/plan/origins.h"
 #include "query/plan/stored_times.h"
+#include "query/pooled_zone.h"
 
 namespace millrace::query {
 namespace {
@@ -90,8 +91,9 @@ void note_listed_parameters(const PgQuery__SelectStmt& select, std::set<size_t>&
 // See query/plan/stored_times.h.
 void prepare_to_place_times(const partition::TableDef& table, Environment& environment) {
   expr::Context& context = environment.context;
-  const std::optional<std::string> stated =
-      environment.settings.has_zone() ? context.zone : table.options.zone;
+  const std::optional<std::string> stated = environment.settings.has_zone()
+                                                ? context.zone
+                                                : zone_by_table(environment.settings, table.options.zone);
   context.may_be_stored = true;
   if (stated != context.zone) context.table_zone = stated;
   // Another zone does not reach into a plain view, which keeps its creator's: by default, UTC.
@@ -286,8 +288,11 @@ partition::TablePtr bind_called_table(Binder& binder, const Expr& name, Right ri
   if (!name.is_null()) {
     table = stream_table(*binder.environment.catalog, *name.value);
     binder.environment.require(right, table->id, table->name);
-    if (!binder.environment.settings.has_zone())
+    if (zone_by_table(binder.environment.settings, table->options.zone) != table->options.zone) {
+      binder.environment.context.lacks_zone = true;
+    } else if (!binder.environment.settings.has_zone()) {
       binder.environment.context.zone = table->options.zone.value_or("UTC");
+    }
   }
   place_local_parameters(binder.environment);
   return table;
