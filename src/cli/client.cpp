@@ -5,6 +5,7 @@
 #include "cli/secret.h"
 #include "runtime/descriptor.h"
 #include "runtime/endpoint.h"
+#include "upgrade/old_cluster.h"
 
 namespace millrace::cli {
 
@@ -37,6 +38,12 @@ NetworkOptions ClientOptions::network() const {
     options.tls = client_context(ca_file);
   }
   return options;
+}
+
+Client::Client(const ClientOptions& options)
+    : seeds(options.cluster), runtime({.network = options.network()}) {
+  // With the secret, a command passes for a node.
+  if (!options.secret_file.empty()) runtime.run(upgrade::check_command_may_run(rpc, seeds));
 }
 
 CLI::Validator address_validator() {

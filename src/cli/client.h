@@ -23,8 +23,7 @@ struct ClientOptions {
 
 // Use it as `client.runtime.run(task)`.
 struct Client {
-  explicit Client(const ClientOptions& options)
-      : seeds(options.cluster), runtime({.network = options.network()}) {}
+  explicit Client(const ClientOptions& options);
 
   std::vector<Address> seeds;
   SystemRuntime runtime;

@@ -17,6 +17,7 @@
 #include "kafka/connectors.h"
 #include "kafka/service.h"
 #include "node/auditing.h"
+#include "node/consent.h"
 #include "node/gauges.h"
 #include "node/node.h"
 #include "publication/service.h"
@@ -25,6 +26,7 @@
 #include "runtime/witness.h"
 #include "server/access.h"
 #include "server/server.h"
+#include "upgrade/old_cluster.h"
 
 namespace millrace::cli {
 namespace {
@@ -138,6 +140,7 @@ size_t threads_for(const Options& options) {
                          .after_work = tend_worker,
                          .witness_directory = options.witness});
 
+  runtime.run(upgrade::check_node_may_start(runtime, options.join));
   if (options.rejoin) runtime.run(catalog::set_aside_to_rejoin(runtime, options.join));
   runtime.run(catalog::check_name(runtime, options.join));
 
@@ -151,6 +154,7 @@ size_t threads_for(const Options& options) {
   settings.scrub_every(std::chrono::seconds(options.scrub_every_seconds));
   backup::SystemStores stores(runtime);
   node::Node node(runtime, settings, std::bind_front(&backup::SystemStores::open, &stores));
+  node::ConsentKeeper consent_keeper(node);
   node::SecretKeeper secret_keeper(node, secret_held,
                                    [&](const catalog::State& state) { return renewal_of(state, *vault); });
   backup::StatusBoard backups(node.rpc);

@@ -7,12 +7,13 @@
 #include "catalog/replication/client.h"
 #include "cli/client.h"
 #include "cli/command.h"
-#include "node/secret.h"
+#include "node/consent.h"
 #include "node/survey.h"
-#include "upgrade/consequences.h"
 
 namespace millrace::cli {
 namespace {
+
+constexpr Duration kPatience = 3s;
 
 struct Options {
   ClientOptions client;
@@ -61,10 +62,10 @@ Task<> finalize(Client& client, const node::Survey& survey, bool has_consented) 
     layout = std::max(layout, node.program.newest_layout);
   }
   if (survey.state.common_layout() > survey.state.layout) {
-    std::vector<std::string> consequences = upgrade::consequences_of_finalizing(survey.state);
-    if (auto for_clients = co_await node::consequence_of_new_secret(client.rpc, survey.state))
-      consequences.push_back(std::move(*for_clients));
-    ask_for_consent(consequences, has_consented);
+    ask_for_consent(co_await node::consequences_of_finalizing(client.rpc, survey.state), has_consented);
+    // Any of them may be the one that takes the request.
+    for (const Address& seed : client.seeds)
+      std::ignore = co_await client.rpc.call(seed, node::GiveConsent{}, kPatience);
   }
   co_await catalog::administer(client.rpc, client.seeds, {catalog::FinalizeUpgrade{layout}});
   fmt::print("The cluster writes layout {}.\n", layout);

@@ -47,6 +47,7 @@ Task<> check_secrets(Rpc& rpc, const catalog::State& state) {
 }
 
 Task<> finalize_if_allowed(Storage& node, uint32_t layout, Task<> change) {
+  or_throw(co_await node.catalog.sync());  // Or it might not yet know of the last node's upgrade.
   const auto state = node.catalog.state();
   // The catalog itself refuses while a node has not been upgraded.
   if (state->layout < layout && state->common_layout() >= layout) co_await check_secrets(node.rpc, *state);

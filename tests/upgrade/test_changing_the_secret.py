@@ -88,6 +88,9 @@ def test_the_secret_is_changed_one_node_at_a_time(make_cluster: Callable[..., Cl
         assert all(is_trusted(node, old_authority) for node in cluster.nodes)
 
         millrace("init", cluster.addresses, "--if-empty", "--secret-file", new, "--ca-file", new_authority)
+        unasked = millrace("upgrade", "--finalize", "--cluster", cluster.addresses, "--secret-file", chosen,
+                           program=PREVIOUS, check=False)
+        assert unasked.returncode == 1 and "need your consent" in unasked.stderr
         cluster.run("upgrade", "--finalize", "--yes", "--secret-file", new)
         operator = new
         eventually(lambda: all(is_trusted(node, new_authority) for node in cluster.nodes))

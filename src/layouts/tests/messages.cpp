@@ -15,6 +15,7 @@
 #include "kafka/protocol.h"
 #include "layouts/tests/contents.h"
 #include "lsm/background/scheduler.h"
+#include "node/consent.h"
 #include "node/protocol.h"
 #include "node/secret.h"
 #include "partition/clock/poll.h"
@@ -62,7 +63,7 @@ void add_messages(Description& description) {
   description.add_messages<kafka::AskReader, kafka::ListSettingAside, query::ListReaderTerms>();
   description.add_messages<lsm::PauseMerges, lsm::ReadManifest, lsm::ManifestChanged, lsm::ReadComponent,
                            lsm::CheckComponent>();
-  description.add_messages<node::Inspect, node::InspectSecret>();
+  description.add_messages<node::Inspect, node::InspectSecret, node::GiveConsent>();
   description.add_messages<partition::ReadWallClock, partition::ReadWallClocks, partition::WakeFollower,
                            partition::ReportFeed, partition::FollowClock, partition::FollowHead,
                            partition::RecordLogs, partition::RecordThroughHead, partition::ClockCommand,
