@@ -10,11 +10,10 @@ import time
 from pathlib import Path
 
 from .actor import Run
-from .check import check, check_all_but_readings
+from .check import check
 from .client import Client
 from .history import History, Recorder
 from .record import Clients
-from .verdict import Verdict
 
 
 def record(options: argparse.Namespace) -> None:
@@ -54,12 +53,10 @@ def run(options: argparse.Namespace) -> None:
 
 
 def upgrade(options: argparse.Namespace) -> None:
-    """Upgrade a local cluster with users among faults, and judge its summaries, rights and audit log."""
+    """Do as run does, while a cluster with users is upgraded from the previous release."""
     from .local import upgrade_run
-    files, verdict = upgrade_run(options.directory, options.nodes, options.seed, options.seconds), Verdict()
-    check_all_but_readings(History.load(files), verdict)
-    print(verdict)
-    sys.exit(bool(verdict.violations))
+    options.histories = upgrade_run(options.directory, options.nodes, options.seed, options.seconds)
+    judge(options)
 
 
 def main() -> None:
@@ -86,7 +83,7 @@ def main() -> None:
                             help="also add, drain, remove and replace nodes; needs five or more")
         either.add_argument("--lose-power", action="store_true",
                             help="mount a file system for each node, which a reboot robs of unsynced writes")
-    for name in ("check", "run"):
+    for name in ("check", "run", "upgrade"):
         commands[name].add_argument("--enforce-delay", action="store_true",
                                     help="also fail if a final or a refusal comes later than promised")
     commands["record"].add_argument("history", type=Path)

@@ -34,6 +34,7 @@ class Run:
     rate: int                                                             # Records a second, over all meters.
     feed_command: Sequence[str] = ()                                      # `millrace feed`, and its login.
     backups: Path | None = None                                           # It needs `feed_command`.
+    is_upgrading: bool = False                                            # Until the upgrade is finalized.
     began: int = field(default_factory=now_ms)
     load_over: threading.Event = field(default_factory=threading.Event)   # Feeds and readers stop.
     given_up: threading.Event = field(default_factory=threading.Event)    # So do those who insist.

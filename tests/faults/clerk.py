@@ -326,8 +326,11 @@ class Clerk(Inspector):
         return True
 
     def change_retention(self) -> bool:
-        """Shortens it, or lengthens it again once records have gone."""
-        if not self.has_rested("change_retention"):
+        """Shortens it, or lengthens it again once records have gone.
+
+        It waits for the end of an upgrade, during which an erasure cannot lower totals without records.
+        """
+        if self.run.is_upgrading or not self.has_rested("change_retention"):
             return False
         if not self.grid.expiring_before:
             first = min(ts for _, ts, _ in self.grid.rows("metered")) // HOUR_MS + HELD_BY_CHANGES_H

@@ -13,7 +13,7 @@ from .actor import Run
 from .clerk import Clerk
 from .client import Client
 from .grid_copies import inspect_restored
-from .history import Recorder
+from .history import PASSWORD, Recorder
 from .moves import MOVES, Mover
 from .nemesis import DISK_FAULTS, KINDS, Nemesis
 from .publications import Publisher
@@ -48,11 +48,12 @@ def feed_command(cluster: Cluster) -> list[str]:
     return [str(PROGRAM), "feed", "--cluster", cluster.addresses]
 
 
-def restore_elsewhere(clerk: Clerk, directory: Path) -> None:
+def restore_elsewhere(clerk: Clerk, directory: Path, login: str = "") -> None:
+    """The restore brings the users, if the backup has any."""
     with closing(Cluster(directory, arguments=["--threads", 1])) as spare:
         spare.form()
-        inspect_restored(clerk, replace(clerk.run, client=Client([spare[0].http_address]),
-                                        feed_command=feed_command(spare)))
+        client = Client([spare[0].http_address], login=login)
+        inspect_restored(clerk, replace(clerk.run, client=client, feed_command=feed_command(spare)))
 
 
 def fault_run(directory: Path, size: int, seed: int, seconds: float, rate: int = 500,
@@ -67,20 +68,24 @@ def fault_run(directory: Path, size: int, seed: int, seconds: float, rate: int =
     return [directory / HISTORY, directory / FAULTS]
 
 
-def upgrade_run(directory: Path, size: int, seed: int, seconds: float) -> list[Path]:
-    """A rolling upgrade among faults, in a cluster with users and without the table `readings`."""
+def upgrade_run(directory: Path, size: int, seed: int, seconds: float, rate: int = 500) -> list[Path]:
+    """A rolling upgrade from the previous release among faults, in a cluster with users."""
     directory.mkdir(parents=True)
-    recorder = Recorder(directory / HISTORY)
+    recorder = Recorder(directory / FAULTS)
     with closing(Victims(directory.resolve(), size, recorder, moves=False, lose_power=False)) as victims:
         nemesis = Upgrader(victims, recorder, seed, UPGRADE_KINDS)
-        victims.form()
+        nemesis.form()
         victims.require_logins()
-        run = Run(victims.client, recorder, seed, rate=0)
-        threads = run.start(run.patiently(lambda: [Historian(run, "historian"), Warden(run, "warden"),
-                                                   Clerk(run, "clerk")]))
+        (directory / "password").write_text(PASSWORD)
+        login = ["--user", "boss", "--password-file", str(directory / "password")]
+        run = Run(victims.client, Recorder(directory / HISTORY), seed, rate,
+                  [*feed_command(victims.cluster), *login], directory / "backups", is_upgrading=True)
+        historian, warden = run.patiently(lambda: (Historian(run, "historian"), Warden(run, "warden")))
+        clients = Clients(run, Publisher(run, "publisher"), historian, warden)
         nemesis.run(seconds)
         nemesis.finalize()
-        run.load_over.set()
-        for thread in threads:
-            run.patiently(thread.join)
-    return [directory / HISTORY]
+        run.is_upgrading = False
+        nemesis.go_on()
+        spare = directory.resolve() / "spare"
+        clients.finish(lambda: restore_elsewhere(clients.clerk, spare, f"boss:{PASSWORD}"))
+    return [directory / HISTORY, directory / FAULTS]

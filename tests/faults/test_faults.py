@@ -6,14 +6,13 @@ from pathlib import Path
 
 import pytest
 
-from faults.check import check, check_all_but_readings
+from faults.check import check
 from faults.clerk import CHANGES
 from faults.history import Fault, GridRead, History, Write
 from faults.local import fault_run, upgrade_run
 from faults.moves import MOVES
 from faults.nemesis import FILES, KINDS
 from faults.upgrades import UPGRADE_KINDS
-from faults.verdict import Verdict
 
 SEED, SECONDS = 1, 150
 
@@ -56,14 +55,15 @@ def test_the_promises_hold_while_replicas_move(tmp_path: Path) -> None:
 
 
 @pytest.mark.slow
-def test_summaries_and_revocations_hold_through_a_rolling_upgrade(tmp_path: Path) -> None:
-    directory, verdict = tmp_path / "run", Verdict()
+def test_the_promises_hold_through_an_upgrade_from_the_previous_release(tmp_path: Path) -> None:
+    directory = tmp_path / "run"
     history = History.load(upgrade_run(directory, 3, SEED, 0))
-    check_all_but_readings(history, verdict)
+    verdict = check(history)
     print(verdict)
     assert not verdict.violations, f"the history, logs and data are in {directory}"
     assert {fault.name for fault in history.all(Fault)} == set(UPGRADE_KINDS)
     for rule in ("5: summaries follow every change", "6: a revocation holds on every node",
-                 "6: the audit log tells of a change once, and truly"):
+                 "6: the audit log tells of a change once, and truly", "3: a final equals the recomputation",
+                 "3: Kafka gets each row once", "1: a restored grid equals its model"):
         assert verdict.checks[rule], f"nothing tested that {rule}"
     shutil.rmtree(directory)

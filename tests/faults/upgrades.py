@@ -1,4 +1,4 @@
-"""A nemesis that also upgrades nodes to the next release, and takes them back."""
+"""A nemesis that also upgrades nodes from the previous release's own program, and takes them back."""
 
 from __future__ import annotations
 
@@ -6,32 +6,44 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 
 from harness.cluster import PROGRAM, eventually
-from harness.programs import with_next_layout
+from harness.programs import PREVIOUS
 
-from .history import Fault, Recorder
+from .history import Fault
 from .nemesis import Nemesis
-from .victims import Victims
 
-UPGRADE_KINDS = ["upgrade", "go_back", "kill", "depose", "old_disk", "empty_disk"]
+OTHER_KINDS = ["kill", "depose", "old_disk", "empty_disk"]
+UPGRADE_KINDS = ["upgrade", "go_back", *OTHER_KINDS]
 
 
 class Upgrader(Nemesis):
-    def __init__(self, victims: Victims, recorder: Recorder, seed: int, kinds: list[str]) -> None:
-        super().__init__(victims, recorder, seed, kinds)
-        self.next_release = victims.cluster.directory / "millrace"
-        self.next_release.write_bytes(with_next_layout(PROGRAM.read_bytes()))
-        self.next_release.chmod(0o700)
+    def form(self) -> None:
+        cluster = self.victims.cluster
+        for node in cluster.nodes:
+            node.program = PREVIOUS
+        cluster.program = PREVIOUS
+        self.victims.form()
+        cluster.program = PROGRAM
 
     def begin(self) -> None:
         """The upgrade is under way before the first fault."""
-        self.heal()
+        super().begin()
         self.upgrade(0)
 
     def finalize(self) -> None:
-        for node in self.everyone:
-            if not self.victims.nodes[node].program:
-                self.upgrade(node)
-        eventually(lambda: self.victims.cluster.run("upgrade", "--finalize", check=False).returncode == 0)
+        while self.running_previous():
+            self.upgrade(0)
+        cluster = self.victims.cluster
+        eventually(lambda: cluster.run("upgrade", "--finalize", "--yes", check=False).returncode == 0)
+
+    def go_on(self) -> None:
+        """Each of the other faults strikes the finalized cluster too."""
+        self.kinds, self.deck, self.undealt = OTHER_KINDS, [], set(OTHER_KINDS)
+        while self.undealt:
+            self.episode()
+        self.heal()
+
+    def running_previous(self) -> list[int]:
+        return [node for node in self.everyone if self.victims.nodes[node].program == PREVIOUS]
 
     def upgrade(self, node: int) -> None:
         with self.recorded("upgrade", node):
@@ -39,15 +51,18 @@ class Upgrader(Nemesis):
         self.heal()
 
     def strike(self, fault: Fault, node: int) -> AbstractContextManager[None]:
+        """If the node has the program already, another that does not takes its place."""
         if fault.name not in ("upgrade", "go_back"):
             return super().strike(fault, node)
-        if fault.name == "go_back":
-            node = next((each for each in self.everyone if self.victims.nodes[each].program), node)
+        forward = fault.name == "upgrade"
+        candidates = [each for each in self.everyone if (each in self.running_previous()) == forward]
+        if candidates and node not in candidates:
+            node = candidates[0]
         fault.nodes = [node]
-        return self.switched(node, forward=fault.name == "upgrade")
+        return self.switched(node, forward)
 
     @contextmanager
     def switched(self, node: int, forward: bool) -> Iterator[None]:
         with self.down([node], reboot=False):
-            self.victims.nodes[node].program = self.next_release if forward else None
+            self.victims.nodes[node].program = PROGRAM if forward else PREVIOUS
             yield
