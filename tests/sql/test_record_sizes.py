@@ -67,4 +67,6 @@ def test_the_export_of_a_large_record_loads_again(shared_cluster: Cluster, form:
         with client.cursor().copy(f"COPY {archive.table} FROM STDIN (FORMAT {form})".encode()) as copy:
             copy.write(exported)
     assert len(exported) > MIB
+    if form == "csv":
+        assert archive.post(b"meter,ts,kw,note,extra\n" + exported, "text/csv").json()["duplicate"] == 1
     assert meters.node.sql(f"TABLE {archive.table}") == meters.node.sql(f"TABLE {meters.table}")

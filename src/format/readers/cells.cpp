@@ -22,8 +22,6 @@ bool can_grow(Type type) {
   return type.id == TypeId::kJsonb || (type.id == TypeId::kNumeric && type.layout() == Layout::kString);
 }
 
-Error record_too_large() { return {sqlstate::kLimitExceeded, "the record is longer than 1 MiB"}; }
-
 bool is_json(std::string_view text) {
   simdjson::dom::parser parser;
   return parser.parse(text.data(), text.size()).error() == simdjson::SUCCESS;
@@ -300,6 +298,7 @@ std::string Cells::written_out(std::string_view cell, size_t row, size_t column)
   const bool is_binary = options_.syntax == Syntax::kCopyBinary;
   std::string value;
   if (type.id == TypeId::kJsonb && (!is_binary || cell.starts_with(kJsonbVersion))) {
+    if (is_too_long_to_parse(cell)) throw record_too_large();
     value =
         normalize_loaded_jsonb(cell.substr(is_binary ? 1 : 0), !is_binary && column == options_.open_column);
   } else if (is_binary) {
@@ -439,7 +438,7 @@ bool Cells::may_hide_records(size_t row, const Fault& fault) const {
       return first > 0 && raw.substr(first).contains('{');
     }
     case Syntax::kJson:
-      return std::ranges::count(raw, '{') > 1 && !is_json(raw);
+      return std::ranges::count(raw, '{') > 1 && (is_too_long_to_parse(raw) || !is_json(raw));
     default:
       return false;
   }

@@ -14,6 +14,9 @@
 namespace millrace::format {
 namespace {
 
+// Each takes 16 bytes, and a line may have millions.
+constexpr size_t kFieldsMax = 65535;
+
 bool is_blank(std::string_view text) {
   return text.empty() || (is_space(text.front()) && trim(text).empty());
 }
@@ -108,7 +111,7 @@ class CsvSplitter final : public Splitter {
   }
 
   [[gnu::always_inline]] bool is_blank_row() const {
-    return std::ranges::all_of(fields_, is_blank) && !unclosed_;
+    return std::ranges::all_of(fields_, is_blank) && !unclosed_ && fields_.size() <= kFieldsMax;
   }
 
   [[gnu::noinline]] size_t split_header(std::string_view text, bool last) {
@@ -119,6 +122,8 @@ class CsvSplitter final : public Splitter {
     if (unclosed_) throw Error(kBadRecord, "line {}: the header opens a quote that is never closed", line_);
     if (!is_blank_row()) {
       if (end == text.size()) refuse_endless_header(line_);
+      if (fields_.size() > kFieldsMax)
+        throw Error(kBadRecord, "line {}: the header has over {} fields", line_, kFieldsMax);
       read_header(text.substr(0, end));
     }
     line_ += 1 + quoted_lines_;
@@ -174,7 +179,12 @@ class CsvSplitter final : public Splitter {
 
   [[gnu::noinline]] size_t cut_any_fields(std::string_view text) {
     fields_.clear();
-    for (size_t at = 0;; ++at) {
+    for (size_t at = 0, cut = 0;; ++at, ++cut) {
+      if (cut > kFieldsMax) {
+        // A line is cut again for each piece of it that arrives.
+        if (cut == kFieldsMax + 1 && find_any(text, at, '\n', '\r') == text.size()) return text.size();
+        fields_.pop_back();
+      }
       if (spaced_ && !fields_.empty() && text.substr(at).starts_with(' ')) ++at;
       size_t quote = at;
       while (quote < text.size() && text[quote] == ' ') ++quote;
@@ -286,7 +296,7 @@ class CsvSplitter final : public Splitter {
   // A quote that is not closed at the end of a field of this line is taken for text.
   std::vector<std::string_view> fields_alone(std::string_view line) const {
     std::vector<std::string_view> fields;
-    for (size_t at = 0; at <= line.size(); at += fields.back().size() + 1) {
+    for (size_t at = 0; at <= line.size() && fields.size() < header_.size(); at += fields.back().size() + 1) {
       const std::string_view rest = line.substr(at);
       const auto end_from = [&](size_t from) { return std::min(rest.find(delimiter_, from), rest.size()); };
       size_t end = end_from(0);
@@ -351,6 +361,8 @@ class CsvSplitter final : public Splitter {
   void fill(std::span<std::string_view> record) {
     const size_t width = header_.size();
     if (fields_.size() != width || row_fields_ != width) [[unlikely]] {
+      if (fields_.size() > kFieldsMax)
+        return cells_.reject(Error(kBadRecord, "the row has over {} fields", kFieldsMax));
       if (!has_right_width()) {
         if (fills_header()) cells_.rest_on_others();  // Among others like it, it would pass.
         return cells_.reject(Error(kBadRecord, "the row has {} fields, but the header has {}{}",

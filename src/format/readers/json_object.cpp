@@ -93,6 +93,21 @@ JsonExtent measure_json(std::string_view text) {
   return extent;
 }
 
+Error record_too_large() { return {sqlstate::kLimitExceeded, "the record is longer than 1 MiB"}; }
+
+bool is_too_long_to_parse(std::string_view text) {
+  constexpr size_t kBytesMax = kRecordBytesMax + kRecordBytesMax / 8;  // With values of a fixed width.
+  if (text.size() <= kBytesMax) return false;
+  size_t bytes = 0;
+  bool in_string = false;
+  for (size_t at = 0; at < text.size(); ++at) {
+    in_string ^= text[at] == '"';
+    if (in_string && text[at] == '\\') ++at;
+    if (!in_string && !is_space(text[at])) ++bytes;
+  }
+  return bytes > kBytesMax;
+}
+
 void JsonObjectReader::begin_record() {
   record_ = cells_.begin_record();
   ++serial_;
@@ -130,7 +145,8 @@ size_t JsonObjectReader::read_flat(std::string_view text) {
   if (!text.starts_with('{')) return 0;
   if (flat_pause_ > 0) return --flat_pause_, 0;
   begin_record();
-  const size_t size = read_flat_members(text);
+  // A longer one must be measured first, since each of its fields may be kept.
+  const size_t size = read_flat_members(text.substr(0, kRecordBytesMax));
   if (size == 0) flat_pause_ = kPauseRecords;
   return size;
 }
@@ -192,6 +208,7 @@ void JsonObjectReader::read(std::string_view text) {
   begin_record();
   try {
     if (!text.starts_with('{')) throw Error(kBadRecord, "a record must be a JSON object");
+    if (is_too_long_to_parse(text)) throw record_too_large();
     if (text.size() <= kRecordTextBytesMax) read_object(text);
   } catch (const simdjson::simdjson_error& error) {
     cells_.reject(Error(sqlstate::kInvalidText, "invalid JSON: {}", error.what()));

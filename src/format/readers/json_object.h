@@ -17,6 +17,12 @@ struct JsonExtent {
 // Of the object or array that `text` starts with. Looks only at quotes and brackets.
 JsonExtent measure_json(std::string_view text);
 
+Error record_too_large();
+
+// Whether JSON has more outside its strings than the values of a record can. Ask before parsing it, since a
+// parser takes up to twenty times that much memory.
+bool is_too_long_to_parse(std::string_view text);
+
 bool is_json_number(std::string_view token);
 
 // Both ways to read begin a record, and leave it to the caller to end it. Text must be padded like a Buffer.
