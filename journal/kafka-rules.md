@@ -54,15 +54,15 @@ That leaves one question. A reader that finds no stored pass can no longer concl
 | **The statement asks for the terms of the readers' groups, and stores them** | Chosen. No leader of an earlier term can write after that, so the reader of that term is the first |
 
 The first version refused a change of an enabled subscription. But the manual has always shown one, so the statement now pauses it, waits up to ten seconds, and saves its change together with the resuming.
+A statement whose pause is ended by another starts again, so two at once are both made.
 A pause is marked in the catalog, and any node ends one after 30 s, so a crash leaves nothing disabled. That timer decides only when reading goes on, never by which rule.
 Storing the wanted change for the last reader to apply was weighed. It would need a second kind for a table's zone, and a statement that had failed could then take effect later.
 
-A node with an old catalog could still come to lead a reader's partition after that reader had finished, and read on by the old rule. So finishing raises [the table's epoch](schema-fence.md), and a reader's writes all name theirs. No cluster test stages that yet.
+A node with an old catalog could still come to lead a reader's partition after that reader had finished, and read on by the old rule. So finishing raises [the table's epoch](schema-fence.md), and a reader's writes all name theirs. Cluster tests pause a reader's node and cut it off during a change, but there its lost leadership stops it first. Only a unit test reaches the epoch.
 
 Readers still store their passes when they can. 0.5.1's nodes need them during an upgrade, and they carry the witness. Finalizing begins a reading for each enabled subscription, without terms.
 
-The plan was to delete all closing at the log's end. It stays for an open pass of another rule than the subscription's, which arises in two ways. 0.5.1 may have changed the rule. Or a first zone was given, which needs no pause since the reader waits for it.
-In that case a message that came just after the statement may have its other timestamp columns read as UTC, if a failover fell between.
+At first an open pass of another rule was still closed at the log's end. It arose in two ways, and [both gave later messages the old rule](bugs/passes-4-old-rule-up-to-the-logs-end.md). Now a first zone is a change like any other, and a pass that 0.5.1 left open waits for the operator.
 
 The passes of a subscription that has been disabled since 0.5.0 are not finished by themselves, since that would read its backlog unasked. A change is refused, also through `DROP` and `CREATE`, and the error names both ways on.
 

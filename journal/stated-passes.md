@@ -29,7 +29,7 @@ A Kafka message that was set aside must be recoverable by a transform and `REFRE
 
 - A message with a day's readings is only partly invalid, so it stayed with its old rule for ever. Making it invalid as a whole would have set aside 92 good readings for 8. Now a later rule takes it over if that gives the saved records the same keys.
 - A message that 0.5.1 had placed by inference is now refused by its own rule, and would have gone on to a later rule with another zone. Marking the old passes would not do, since the pass that is open at the upgrade may stay open for years.
-  So such a time goes on only while the subscription can state a pass. One case is left: a subscription that inferred an hour under 0.5.1, later got a transform that makes other keys, and then reads that night again.
+  So such a time goes on only to a rule that states a pass, and that [gives it the key of one of the two](bugs/hours-9-inferred-night-under-other-keys.md).
 
 ## Cost
 

@@ -102,13 +102,14 @@ Task<> Reader::take_over() {
   for (const auto& [partition, end] : ends) {
     Position& position = positions_.at(partition);
     const Passes passes = passes_of(partition);
-    if (is_open(passes) && passes.back().rule != rule_number_) continue;  // Another has opened it meanwhile.
+    if (is_open(passes) && passes.back().rule != rule_number_) continue;
     const auto [entry, is_new] = reaches_.try_emplace(partition);
     Reach& reach = entry->second;
     if ((is_new && !is_first_) || (is_open(passes) && reach.end() == 0)) reach.others_end = end;
     reach.saved_end = std::max(reach.saved_end, position.trail.next_offset());
     if (position.trail.fetched() && !reach.witness) reach.witness = position.trail.fetched()->last_message;
     position.passes = passes;
+    position.trouble.clear();
   }
   const auto has_reach = [&](const auto& entry) { return reaches_.contains(entry.first); };
   if (missing_topic_.empty() && std::ranges::all_of(positions_, has_reach)) knows_all_reaches_ = true;
@@ -159,20 +160,36 @@ Task<> Reader::drop_passes_of_other_logs(Offsets ends) {
 }
 
 // Ends the open passes that this reader cannot go on with. A partition that its topic has lost needs none.
-// And a pass has another rule if 0.5.1 has changed that, or if a first zone has been given. Its rule then
-// keeps all that the log has.
+// A pass has another rule only if 0.5.1 changed that while no reader could close it. Either rule may then be
+// right for a message after the group's offset, so the partition waits until somebody moves that offset.
 Task<> Reader::settle_passes(Offsets ends) {
   catalog::NoteReading note{.source = source_};
+  std::vector<TopicPartition> in_doubt;
   for (const TopicPartition& partition : open_partitions(*source(), settings_, number_)) {
     Passes passes = passes_of(partition);
     if (!discovered_.contains(partition) && discovered_.contains({partition.topic, 0})) {
       passes.clear();
     } else if (passes.back().rule != rule_number_ && ends.contains(partition)) {
-      close_last(passes, ends.at(partition) - 1, *router_.table(table_));
+      Position& position = positions_.at(partition);
+      if (const int64_t next = position.trail.next_offset(); next < ends.at(partition)) {
+        position.trouble = fmt::format(
+            "{}: waiting, since it is not known which messages from offset {} on were saved before release "
+            "0.5.1 changed the options. Set the group's offset with Kafka's tools to where the new ones "
+            "begin",
+            feed_of(partition), next);
+        in_doubt.push_back(partition);
+      } else {
+        close_last(passes, next - 1, *router_.table(table_));
+      }
     }
     replace_passes(partition, passes_of(partition), std::move(passes), note);
   }
   co_await store(std::move(note));
+  if (in_doubt.empty()) co_return;
+  const Bookmarks starts =
+      co_await blocking(runtime_, [consumer = consumer_, in_doubt] { return consumer->committed(in_doubt); });
+  if (std::ranges::any_of(starts, [](const auto& entry) { return entry.second.is_foreign; }))
+    throw Error(kStartAgain, "");
 }
 
 // Makes the last pass an open one of the present rule, which begins no later than its records may.
@@ -298,11 +315,15 @@ Task<> Reader::close_passes() {
   if (heir->reading.number == reading_ && heir->reading.unfinished.contains(number_) &&
       may_close_all(*heir) && (!catalog::find(state->sources, heir->id) || !is_enabled(*heir)))
     note.finished[number_] = *reading_;
+  // A node of 0.5.1 changes the rule without waiting. What earlier readers may have saved then keeps this
+  // one.
+  const bool is_outdated = catalog::find(state->sources, heir->id) &&
+                           catalog::rule_of(*heir, *catalog::find(state->tables, table_)) != rule_;
   for (auto& [partition, reach] : reaches_) {
     const Passes before = passes_in(*heir, feed_of(partition));
     const bool is_own = is_open(before) ? before.back().rule == rule_number_
                                         : heir->id == source_ && reach.end() > end_of_closed(before);
-    if (!is_own || !may_close(reach)) continue;
+    if (!is_own || !(is_outdated || may_close(reach))) continue;
     Passes passes = before;
     open_last(passes, reach);
     give_witness(passes.back(), reach.witness);

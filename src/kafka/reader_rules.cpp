@@ -16,15 +16,6 @@ struct Plan {
   std::vector<uint32_t> rules;  // Those of the passes, and last the present one.
 };
 
-// A time in the repeated hour goes from an earlier rule to the present one only if that can state its pass.
-// Any other would read it in a zone that was meant for later messages, though 0.5.1 may have saved it
-// already.
-Rule as_judge(Rule earlier, const Rule& present) {
-  if (!present.contains("transform") && !present.contains("repeated_hour"))
-    earlier.try_emplace("repeated_hour", "second");
-  return earlier;
-}
-
 }  // namespace
 
 // The closed passes that have any of these messages. The last ones are left out if they are of the
@@ -80,11 +71,10 @@ Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
     for (const Pass& pass : earlier) {
       const Rule& rule = rules.at(pass.rule);
       readers[pass.rule] = co_await bound_if_it_fits(rule, columns);
-      plan.earlier.push_back(
-          {pass.rule,
-           {pass.first, pass.last.value()},
-           co_await bound_if_it_fits(as_judge(rule, rule_), {pass.columns, pass.open_column}),
-           readers[pass.rule]});
+      plan.earlier.push_back({pass.rule,
+                              {pass.first, pass.last.value()},
+                              co_await bound_if_it_fits(rule, {pass.columns, pass.open_column}),
+                              readers[pass.rule]});
       if (pass.rule != rule_number_ && std::ranges::count(plan.rules, pass.rule) == 0)
         plan.rules.push_back(pass.rule);
     }

@@ -9,6 +9,7 @@ namespace millrace::kafka {
 namespace {
 
 using catalog::kTableZone;
+using format::HourPass;
 
 MessageList list_of(const Message& message) {
   MessageList list;
@@ -68,16 +69,19 @@ std::set<int64_t> BoundRule::flawed(const MessageList& messages, const TopicPart
   return offsets;
 }
 
-std::set<std::vector<std::string>> BoundRule::keys(const Message& message, const TopicPartition& partition,
-                                                   const Means& means) const try {
-  const Decoded decoded = read(list_of(message), partition, means);
-  std::set<std::vector<std::string>> keys;
+BoundRule::Keys BoundRule::keys(const Message& message, const TopicPartition& partition, const Means& means,
+                                HourPass pass) const try {
+  BoundRule rule = *this;
+  if (options_.conventions.repeated_hour == HourPass::kUnstated)
+    rule.options_.conventions.repeated_hour = pass;
+  const Decoded decoded = rule.read(list_of(message), partition, means);
+  Keys keys;
   const auto add_keys = [&](const Batch& records) {
     for (size_t row = 0; row < records.rows; ++row) {
       std::vector<std::string> key;
       key.reserve(options_.key.size());
       for (const uint32_t column : options_.key) key.push_back(format::to_text(records.columns[column], row));
-      keys.insert(std::move(key));
+      keys.push_back(std::move(key));
     }
   };
   for (const Decoded::Packed& part : decoded.earlier) add_keys(from_bytes<Batch>(part.records));
@@ -85,6 +89,26 @@ std::set<std::vector<std::string>> BoundRule::keys(const Message& message, const
   return keys;
 } catch (const format::MissingZone&) {
   return {};
+}
+
+// Release 0.5.1 inferred the pass from the order of the messages, and nothing tells where it did.
+bool BoundRule::may_have_saved(const Message& message, const TopicPartition& partition,
+                               const Means& means) const {
+  return !keys(message, partition, means, HourPass::kFirst).empty();
+}
+
+bool BoundRule::keeps_keys_of(const BoundRule& earlier, const Message& message,
+                              const TopicPartition& partition, const Means& means) const {
+  const Keys first = earlier.keys(message, partition, means, HourPass::kFirst);
+  const Keys second = earlier.keys(message, partition, means, HourPass::kSecond);
+  // A zone with a fixed offset gives one of the two as well, but it was meant for later messages.
+  const bool states_pass = transform_ || options_.conventions.repeated_hour != HourPass::kUnstated;
+  if (!states_pass && first != earlier.keys(message, partition, means, HourPass::kUnstated)) return false;
+  Keys own = keys(message, partition, means, HourPass::kUnstated);
+  std::ranges::sort(own);
+  return std::ranges::equal(first, second, [&](const auto& in_first, const auto& in_second) {
+    return std::ranges::binary_search(own, in_first) || std::ranges::binary_search(own, in_second);
+  });
 }
 
 Decoded BoundRule::read(const MessageList& messages, const TopicPartition& partition,
@@ -100,8 +124,7 @@ std::map<uint32_t, MessageList> by_rule(const MessageList& messages, const Topic
   std::map<int64_t, uint32_t> rules;
   std::map<int64_t, const BoundRule*> read_in_part;  // By these, which have them so far.
   const auto keeps_keys = [&](const BoundRule& later, const Message& message) {
-    return std::ranges::includes(later.keys(message, partition, means),
-                                 read_in_part.at(message.offset)->keys(message, partition, means));
+    return later.keeps_keys_of(*read_in_part.at(message.offset), message, partition, means);
   };
   for (const EarlierPass& pass : passes) {
     const MessageList own = those_of(messages, [&](int64_t offset) {
@@ -112,7 +135,7 @@ std::map<uint32_t, MessageList> by_rule(const MessageList& messages, const Topic
         pass.judge ? pass.judge->flawed(own, partition, means) : std::set<int64_t>();
     for (size_t i = 0; i < own.size(); ++i) {
       const int64_t offset = own[i].offset;
-      if (flawed.contains(offset) && pass.judge->keys(own[i], partition, means).empty()) continue;
+      if (flawed.contains(offset) && !pass.judge->may_have_saved(own[i], partition, means)) continue;
       if (read_in_part.contains(offset) && pass.reader && !keeps_keys(*pass.reader, own[i])) continue;
       rules[offset] = pass.rule;
       read_in_part.erase(offset);

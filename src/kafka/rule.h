@@ -45,11 +45,19 @@ class BoundRule {
   // The offsets of the messages of which it refuses any record.
   std::set<int64_t> flawed(const MessageList& messages, const TopicPartition& partition,
                            const Means& means) const;
-  // The keys of the records that it makes of the message, as text.
-  std::set<std::vector<std::string>> keys(const Message& message, const TopicPartition& partition,
-                                          const Means& means) const;
+  // Whether it makes a record of the message, or would if it knew the pass of the repeated hour.
+  bool may_have_saved(const Message& message, const TopicPartition& partition, const Means& means) const;
+  // Whether it gives each record that `earlier` may have saved of the message a key that it may have there.
+  bool keeps_keys_of(const BoundRule& earlier, const Message& message, const TopicPartition& partition,
+                     const Means& means) const;
 
  private:
+  using Keys = std::vector<std::vector<std::string>>;  // Of a message's records, in order and as text.
+
+  // `pass` serves if the rule states none.
+  Keys keys(const Message& message, const TopicPartition& partition, const Means& means,
+            format::HourPass pass) const;
+
   Formats formats_;
   format::ReadOptions options_;
   std::shared_ptr<const query::Transform> transform_;
@@ -65,9 +73,8 @@ struct EarlierPass {
   std::shared_ptr<const BoundRule> reader;
 };
 
-// Gives each message to the rule of the first pass that has it and makes a record of it, or else to the
-// present rule. If only some of its records are valid there, a later rule that gives those the same keys
-// takes it over.
+// Gives each message to the rule of the first pass that has it and may have saved a record of it, or else to
+// the present rule. If that pass refuses any of its records, a later rule that keeps its keys takes it over.
 std::map<uint32_t, MessageList> by_rule(const MessageList& messages, const TopicPartition& partition,
                                         const Means& means, std::span<const EarlierPass> passes,
                                         uint32_t present, const BoundRule& present_reader);

@@ -1,7 +1,7 @@
 """A message's local time in the hour that comes twice is invalid, until a transform states its pass."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing
 from datetime import datetime, timedelta, timezone
 from zoneinfo import ZoneInfo
@@ -11,6 +11,8 @@ import pytest
 
 from harness.changing_broker import ChangingBroker
 from harness.cluster import Cluster
+from harness.erasure import upgrade
+from harness.programs import PREVIOUS
 from harness.topics import ChangingTopic
 
 # In Berlin, the fifth to the twelfth are in that hour.
@@ -27,12 +29,17 @@ WITH_OFFSETS = """transform = $$
 @pytest.fixture
 def topic(shared_cluster: Cluster) -> Iterator[ChangingTopic]:
     with closing(ChangingBroker()) as broker:
-        made = ChangingTopic(shared_cluster[0], broker)
-        made.node.sql(f"ALTER TABLE {made.table} SET (zone = 'Europe/Berlin', allowed_lateness = 'forever')")
-        made.make([])
-        made.subscribe("earliest")
+        made = subscribed(shared_cluster, broker)
         yield made
         made.node.sql(f"DROP TABLE {made.table} CASCADE")
+
+
+def subscribed(cluster: Cluster, broker: ChangingBroker) -> ChangingTopic:
+    topic = ChangingTopic(cluster[0], broker)
+    topic.node.sql(f"ALTER TABLE {topic.table} SET (zone = 'Europe/Berlin', allowed_lateness = 'forever')")
+    topic.make([])
+    topic.subscribe("earliest")
+    return topic
 
 
 def local(step: int, meter: int = 1) -> dict[str, object]:
@@ -73,12 +80,30 @@ def test_a_transform_states_the_pass_of_what_was_set_aside(topic: ChangingTopic,
     assert stored(topic) == NIGHT
 
 
-def test_a_message_is_not_read_again_by_a_rule_that_gives_its_saved_records_other_keys(
-        topic: ChangingTopic) -> None:
-    refresh(topic, read_night(topic, 16), WITH_OFFSETS % "+ INTERVAL '1 minute'")
+@pytest.mark.parametrize("per_message", [1, 16])
+def test_a_message_is_not_read_again_by_a_rule_that_gives_its_records_other_keys(topic: ChangingTopic,
+                                                                                 per_message: int) -> None:
+    refresh(topic, read_night(topic, per_message), WITH_OFFSETS % "+ INTERVAL '1 minute'")
     assert stored(topic) == CLEAR
 
 
-def test_a_later_zone_does_not_place_the_hour(topic: ChangingTopic) -> None:
-    refresh(topic, read_night(topic, 1), "zone = 'UTC'")
+@pytest.mark.parametrize("zone", ["UTC", "+01:00"])
+def test_a_later_zone_does_not_place_the_hour(topic: ChangingTopic, zone: str) -> None:
+    refresh(topic, read_night(topic, 1), f"zone = '{zone}'")
     assert stored(topic) == CLEAR
+
+
+@pytest.mark.slow
+def test_a_night_that_0_5_1_inferred_gets_no_other_keys(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        node.program = PREVIOUS
+    cluster.form()
+    with closing(ChangingBroker()) as broker:
+        topic = subscribed(cluster, broker)
+        topic.make(log := ["invalid", *(json.dumps([local(step)]) for step in range(16))])
+        topic.await_commit(len(log))
+        assert stored(topic) == NIGHT
+        upgrade(cluster)
+        refresh(topic, log, WITH_OFFSETS % "+ INTERVAL '1 minute'")
+        assert stored(topic) == NIGHT

@@ -2,9 +2,10 @@
 
 import json
 import random
+import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import closing, suppress
 from pathlib import Path
 
 import psycopg
@@ -14,6 +15,7 @@ from harness.changing_broker import DENIED, ChangingBroker
 from harness.cluster import PROGRAM, Cluster, eventually
 from harness.meters import at
 from harness.programs import PREVIOUS
+from harness.proxies import behind_proxies
 from harness.topics import ChangingTopic, first_reader, readers_started
 
 EARLIER = """transform = $$SELECT (value->>'meter')::int AS meter,
@@ -222,18 +224,35 @@ def test_what_comes_after_a_change_goes_by_the_new_rule(topic: ChangingTopic, ch
     assert counts_by_rule(topic) == [10, 5]
 
 
+def begin_held_change(cluster: Cluster, topic: ChangingTopic, pool: ThreadPoolExecutor) -> Future[None]:
+    topic.broker.open_from[0] = 10
+    produce(topic, 20)
+    topic.await_commit(10)
+    cluster.restart()  # The next reader cannot finish while that transaction is open.
+    eventually(lambda: topic.readers("state") == {("running",)})
+    change = pool.submit(run, topic, *CHANGES["zone"])
+    eventually(lambda: topic.readers("state") == {("stopping",)} or change.done())
+    return change
+
+
+@pytest.mark.slow
+def test_a_change_starts_again_if_another_statement_ends_its_pause(cluster: Cluster) -> None:
+    with closing(ChangingBroker()) as broker, ThreadPoolExecutor() as pool:
+        topic = subscribed(cluster, broker)
+        change = begin_held_change(cluster, topic, pool)
+        topic.alter("ENABLE")
+        broker.open_from.clear()
+        change.result()
+        await_new_rule(topic)
+        assert_each_is_saved_once(topic)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("ending", ["timeout", "crash"])
 def test_a_change_that_does_not_end_leaves_the_subscription_enabled(cluster: Cluster, ending: str) -> None:
     with closing(ChangingBroker()) as broker, ThreadPoolExecutor() as pool:
         topic = subscribed(cluster, broker)
-        broker.open_from[0] = 10
-        produce(topic, 20)
-        topic.await_commit(10)
-        cluster.restart()  # The next reader cannot finish while that transaction is open.
-        eventually(lambda: topic.readers("state") == {("running",)})
-        change = pool.submit(run, topic, *CHANGES["zone"])
-        eventually(lambda: topic.readers("state") == {("stopping",)} or change.done())
+        change = begin_held_change(cluster, topic, pool)
         if ending == "crash":
             topic.node.kill()
             topic.node = cluster[1]
@@ -242,6 +261,16 @@ def test_a_change_that_does_not_end_leaves_the_subscription_enabled(cluster: Clu
         broker.open_from.clear()
         topic.await_commit(20)
         assert counts_by_rule(topic) == [20]
+
+
+def test_two_changes_at_once_are_both_made(topic: ChangingTopic) -> None:
+    with ThreadPoolExecutor() as pool:
+        for hours in range(5, 9):
+            produce(topic, 10)
+            statements = [f"ALTER TABLE {{table}} SET (zone = 'Etc/GMT-{hours}')",
+                          f"ALTER SUBSCRIPTION {{table}} SET (readers = {hours % 2 + 1})"]
+            list(pool.map(lambda statement: run(topic, statement), statements))
+    assert_each_is_saved_once(topic)
 
 
 def test_a_change_does_not_commit_once_the_subscription_has_been_enabled(topic: ChangingTopic) -> None:
@@ -318,3 +347,44 @@ def test_changes_among_crashes_give_each_message_the_rule_of_its_time(cluster: C
         produce(topic, 1)
         assert_each_is_saved_once(topic)
         assert counts_by_rule(topic)[:-1] == counts
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fault", ["pause", "cut"])
+def test_a_reader_that_has_missed_a_change_saves_nothing_by_its_rule(make_cluster: Callable[..., Cluster],
+                                                                     fault: str) -> None:
+    cluster, ended = make_cluster(), threading.Event()
+
+    def keep_producing(topic: ChangingTopic) -> None:
+        while not ended.wait(0.02):
+            produce(topic, 1)
+
+    def has_changed(topic: ChangingTopic) -> bool:
+        with suppress(psycopg.OperationalError):  # While the others elect their leaders.
+            run(topic, *CHANGES["table"])
+            return True
+        return False
+
+    with behind_proxies(cluster) as network, closing(ChangingBroker()) as broker:
+        cluster.form()
+        topic = subscribed(cluster, broker)
+        producer = threading.Thread(target=keep_producing, args=[topic], daemon=True)
+        producer.start()
+        eventually(topic.count)
+        absent = first_reader(cluster, topic)
+        topic.node = next(node for node in cluster.nodes if node is not absent)
+        if fault == "pause":
+            absent.pause()
+        else:
+            here = cluster.nodes.index(absent)
+            network.cuts.append({link for other in range(3) for link in [(here, other), (other, here)]})
+        eventually(lambda: has_changed(topic), 120)
+        eventually(lambda: len(counts_by_rule(topic)) == 2)
+        by_old_rule = counts_by_rule(topic)[0]
+        network.cuts.clear()
+        absent.resume()
+        cluster.await_health()
+        ended.set()
+        producer.join()
+        assert_each_is_saved_once(topic)
+        assert counts_by_rule(topic)[0] == by_old_rule

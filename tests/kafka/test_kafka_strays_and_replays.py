@@ -7,7 +7,7 @@ from contextlib import closing
 import psycopg
 import pytest
 
-from harness.changing_broker import ChangingBroker
+from harness.changing_broker import DENIED, ChangingBroker
 from harness.cluster import Cluster, eventually
 from harness.erasure import release_0_5_0, upgrade
 from harness.meters import at
@@ -143,6 +143,43 @@ def test_a_refresh_after_an_upgrade_and_a_change_saves_no_message_twice(
     eventually(lambda: topic.node.sql(f"SELECT 1 FROM {topic.table} WHERE volts = 230"))
     topic.await_commit(produce(topic, 1))
     assert topic.count() == 21
+
+
+@pytest.mark.slow
+def test_a_pass_that_0_5_1_left_open_gives_its_zone_to_no_later_message(old_cluster: Cluster,
+                                                                        broker: ChangingBroker) -> None:
+    topic = subscribed(old_cluster, broker, "Asia/Dubai")
+    topic.await_commit(produce(topic, 10))
+    log, broker.missing_as = broker.topics.pop(topic.table), DENIED
+    old_cluster.restart()
+    topic.alter("SET (zone = 'Asia/Tokyo')")
+    upgrade(old_cluster)
+    log[0] += [log[0][0].replace('"meter": 0', f'"meter": {meter}') for meter in range(10, 15)]
+    broker.topics[topic.table] = log
+    eventually(lambda: "from offset 10 on" in str(topic.readers("error")) or topic.count() > 10)
+    assert topic.count() == 10
+    broker.offsets[topic.table, 0] = 10, ""
+    topic.await_commit(15)
+    assert counts_by_zone(topic) == [10, 5]
+    eventually(lambda: topic.readers("state") == {("running",)})
+
+
+def test_a_first_zone_applies_to_all_that_comes_after_a_failover(cluster: Cluster,
+                                                                 broker: ChangingBroker) -> None:
+    topic = ChangingTopic(cluster[0], broker)
+    topic.node.sql(f"ALTER TABLE {topic.table} ADD COLUMN sent timestamptz")
+    topic.make([])
+    topic.subscribe("earliest")
+    topic.await_commit(produce(topic, 10, ts=at(0)))
+    log, broker.missing_as = broker.topics.pop(topic.table), DENIED
+    cluster.restart()
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="has yet to finish"):
+        topic.alter("SET (zone = 'Asia/Tokyo')")
+    broker.topics[topic.table] = log
+    eventually(lambda: topic.readers("state, lag") == {("running", 0)})
+    topic.alter("SET (zone = 'Asia/Tokyo')")
+    topic.await_commit(produce(topic, 5, ts=at(0), sent="2025-01-05 09:00"))
+    assert topic.node.sql(f"SELECT count(*) FROM {topic.table} WHERE sent = '2025-01-05 00:00Z'") == [(5,)]
 
 
 @pytest.mark.slow

@@ -36,18 +36,12 @@ std::vector<SourceDef::Pass> open_passes(const SourceDef& source, const SourceDe
   return open;
 }
 
-std::optional<std::string> take_zone(SourceDef::Rule& rule) {
-  for (const char* name : {"zone", kTableZone}) {
-    if (const auto zone = rule.extract(name)) return zone.mapped();
-  }
-  return std::nullopt;
-}
-
-// A first zone is no change, since a reader that lacks one waits at the first event time that needs it.
+// A zone is the same whether the subscription states it or the table does.
 bool is_change(SourceDef::Rule before, SourceDef::Rule after) {
-  const std::optional<std::string> old_zone = take_zone(before);
-  const std::optional<std::string> new_zone = take_zone(after);
-  return before != after || (old_zone && old_zone != new_zone);
+  for (SourceDef::Rule* rule : {&before, &after}) {
+    if (const auto zone = rule->extract(kTableZone)) (*rule)["zone"] = zone.mapped();
+  }
+  return before != after;
 }
 
 void check_passes_are_closed(const SourceDef& source) {

@@ -65,6 +65,13 @@ Task<> SourcePause::begin(std::vector<std::string> names) {
   while (!std::ranges::all_of(names, is_done) && engine.runtime().now() < deadline)
     co_await engine.catalog.changes().wait_for(100ms);
   environment_.catalog = engine.catalog.state();
+  // Another statement has made its change first, so this one starts again.
+  for (const std::string& name : names) {
+    const auto source = catalog::find(environment_.catalog->sources, name);
+    if (!source || !is_enabled(*source)) continue;
+    std::erase(paused_, name);
+    throw Error(sqlstate::kChangedMeanwhile, "subscription \"{}\" was enabled by another statement", name);
+  }
 }
 
 Task<std::vector<catalog::AlterSource>> SourcePause::resuming() const {
