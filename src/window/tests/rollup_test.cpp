@@ -211,7 +211,7 @@ TEST_F(Rollups, RecordsExpireWhileAnotherProgramHasFilledTheDisks) {
   expect_all(view);
 }
 
-TEST_F(Rollups, TheWindowsThatALeapOfTheClocksClosesDoNotConfirmIt) {
+TEST_F(Rollups, TheWindowsThatASealClosesAfterALeapOfTheClocksDoNotConfirmIt) {
   partition::TableOptions options{.retention = 24h};
   options.idle_advance = 10s;
   form(3, 1, options);
@@ -222,6 +222,9 @@ TEST_F(Rollups, TheWindowsThatALeapOfTheClocksClosesDoNotConfirmIt) {
   world->run(partition::expire(*router, table->id, world->wall_time() - 22h));
   const TimeRange ends{.end = world->wall_time() + 13h};
   for (const Node& node : nodes) node.machine->clock_offset = 24h;
+  world->run_for(1min);
+  ASSERT_LT(watermark(), world->wall_time());
+  world->run(partition::seal(*router, table->id, world->wall_time() + 23h));
   world->run_for(12min);
   ASSERT_GT(watermark(), ends.end);
   EXPECT_EQ(finals(0, view, {.ends = ends}), view.model.results(records, ends));
