@@ -71,7 +71,7 @@ void print_health(const node::Survey& survey) {
   if (survey.has_moves_ahead()) fmt::print("Replicas are still being spread over the nodes.\n");
 }
 
-std::string describe(const partition::ClockReading& reading) {
+std::string describe(const partition::ClockReading& reading, bool is_dimension) {
   std::string text = "no watermark yet";
   if (const std::optional<Timestamp> watermark = reading.marks.watermark) {
     text = fmt::format(
@@ -84,7 +84,8 @@ std::string describe(const partition::ClockReading& reading) {
     text += fmt::format(", held by feed {}", fmt::join(reading.holding_feeds, ", "));
   if (!reading.unavailable.empty())
     text += fmt::format(", waiting for {} partitions", reading.unavailable.size());
-  if (!reading.is_time_confirmed()) text += ", waiting for a record or CALL confirm_time to confirm the time";
+  if (!is_dimension && !reading.is_time_confirmed())
+    text += ", waiting for a record or CALL confirm_time to confirm the time";
   if (!reading.retention_held_by.empty()) text += "; retention is held back by " + reading.retention_held_by;
   return text;
 }
@@ -147,8 +148,8 @@ Task<std::string> describe_clock(partition::Router& router, const node::Survey& 
   try {
     const partition::ClockReading reading = co_await partition::read_clock(router, table);
     const window::ViewsHealth health = co_await window::health_of_views(router, router.table(table));
-    co_return describe(reading) + describe(reading.slowdowns) + describe(health, survey.state) +
-        describe_rollups(survey.state, reading.marks);
+    co_return describe(reading, router.table(table)->valid_from.has_value()) + describe(reading.slowdowns) +
+        describe(health, survey.state) + describe_rollups(survey.state, reading.marks);
   } catch (const Error& error) {
     co_return error.message();
   }

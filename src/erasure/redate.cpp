@@ -7,6 +7,11 @@ namespace millrace::erasure {
 
 Task<> redate_erasures(Context context, partition::TablePtr table, Timestamp made_at) {
   refuse_until_finalized("CALL redate_erasures");
+  if (table->colocate_with != 0) {
+    throw Error(sqlstate::kInvalidParameter,
+                R"("{}" is erased with "{}", so call redate_erasures for that table)", table->name,
+                context.catalog.state()->name_of(table->colocate_with).value_or(""));
+  }
   const Timestamp now = (co_await present_time(context, table->id)).by_clocks;
   if (made_at > now || made_at <= kBeginningOfTime)
     throw Error(sqlstate::kInvalidParameter, "the time of the erasures must be in the past");

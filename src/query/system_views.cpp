@@ -175,7 +175,8 @@ Task<Table> tables(Engine& engine, std::string user) {
          interval(table->options.allowed_lateness), time(table->options.frozen_before),
          text_or_null(table->valid_from ? table->schema[table->event_time].name : ""),
          text_or_null(state->name_of(table->colocate_with).value_or("")),
-         clock.time.is_known() ? expr::boolean(clock.is_time_confirmed()) : expr::null(expr::kBoolean)});
+         clock.time.is_known() && !table->valid_from ? expr::boolean(clock.is_time_confirmed())
+                                                     : expr::null(expr::kBoolean)});
   }
   co_return rows;
 }

@@ -167,6 +167,8 @@ def test_an_erasure_from_the_future_refuses_records_until_it_is_dated_again(
 
     with pytest.raises(psycopg.errors.InvalidParameterValue):
         customers.sql(f"CALL redate_erasures('$t', '{in_minutes(60)}')")
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="for that table"):
+        customers.sql(f"CALL redate_erasures('$t_tariffs', '{erased_at}')")
     customers.sql(f"CALL redate_erasures('$t', '{erased_at}')")
     assert customers.send([record(1, 0), new]) == {"erased": 1, "saved": 1}
     assert customers.send(tariffs(1, [in_minutes(1)]), "_tariffs") == {"saved": 1}

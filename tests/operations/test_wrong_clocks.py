@@ -136,6 +136,26 @@ def test_after_a_long_outage_an_idle_table_waits_until_the_time_is_confirmed(
     eventually(lambda: node.sql(state) == [(True, True)])
 
 
+def test_a_cluster_that_is_fed_after_a_weekend_needs_nobody(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    node = cluster[0]
+    node.sql(TABLE)
+    node.sql("CREATE TABLE prices (since timestamptz PRIMARY KEY, cents int) WITH (valid_from = since)")
+    eventually(lambda: node.sql("SELECT max(watermark) FROM millrace.tables")[0][0])
+    node.sql("CALL confirm_time(now())")  # So each table has logged a time.
+    for each in cluster.nodes:
+        each.kill()
+    set_shims(cluster.nodes, "clock_shift_s", 62 * 3600)
+    cluster.restart()
+    waiting = "SELECT table_name FROM millrace.tables WHERE NOT time_confirmed"
+    eventually(lambda: node.sql(waiting) == [("t",)])
+    node.sql("INSERT INTO t VALUES (0, now())")
+    moved = f"SELECT 1 FROM millrace.tables WHERE watermark > to_timestamp({time.time() + 61 * 3600})"
+    eventually(lambda: node.sql(moved))
+    assert node.sql(waiting) == [] and "confirm_time" not in cluster.run("status").stdout
+
+
 def test_rows_set_aside_after_a_leap_get_the_right_time(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()
     form_with_shims(cluster)
