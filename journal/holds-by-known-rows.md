@@ -31,8 +31,7 @@ The plan was "at its earliest row" and no more. That fails twice.
 | Pass such rows after a second, and name the write | It passes a running write before the timeout |
 | **After a second, let new writes wait until the running ones have ended** | Chosen. It is how a lock lets a writer in among readers. The rows are then late, as they would be had they come a moment later |
 
-The same turn could be taken among short transactions, which would spare a pool without autocommit its wait of `feed_timeout`. It was not built. It delays statements by up to a second where the chain never breaks,
-and parallel loaders that rely on the chain would have rows set aside. A `COPY` has even been told to begin before it could be made to wait.
+At first no such turn was taken among transactions, which left a pool without autocommit with no finals. [Now it is](turns-among-transactions.md).
 
 **Measured** on three nodes that shared four busy cores, with 10 ms added to each sync, windows of a second, and 15 s for each load. The delay runs from a window's end plus the lateness.
 
@@ -66,4 +65,4 @@ A write that the clock's log knows of is answered only once its end is logged to
 
 ## Formats
 
-A known write is told by two maps that reports already had: `earliest` and `typical` give its span. A clock of 0.5.1 reads that rightly too. So busy tables keep moving before `--finalize`. Turns, and names for a failed request on another node, begin after it.
+A known write is told by two maps that reports already had: `earliest` and `typical` give its span. A clock of 0.5.1 reads that rightly too. So busy tables keep moving before `--finalize`. Names for a failed request on another node begin after it.

@@ -41,7 +41,7 @@ Task<> LongWrites::write_slowly(size_t at, partition::TablePtr table) {
   std::optional<Row> known;
   if (random.chance(0.3)) known = offer(stage_.scenario.event_time(began) + random.between(0s, 2s));
   std::optional<feed::Transaction> transaction;
-  if (!known && random.chance(0.5)) transaction.emplace(node.feeds, table);
+  if (!known && random.chance(0.5)) co_await transaction.emplace(node.feeds, table).announce();
   std::optional<feed::Request> request;
   if (!transaction) request.emplace(node.feeds.begin(table, ""));
   std::shared_ptr<void> expected;

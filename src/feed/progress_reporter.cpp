@@ -4,7 +4,9 @@
 #include <ranges>
 
 #include "base/unexpected.h"
+#include "feed/cut_links.h"
 #include "partition/clock/client.h"
+#include "partition/clock/turns_in_layout_7.h"
 
 namespace millrace::feed {
 namespace {
@@ -26,6 +28,8 @@ constexpr Duration kGatherTime = kReportPeriod;
 constexpr Duration kDeferralPause = 20ms;
 constexpr Duration kWatermarkLifetime = 1s;
 constexpr Duration kWaitForClock = 1500ms;
+// A cut link takes a second to notice, and there may be one to each of the clock's replicas.
+constexpr Duration kWaitForDetour = 4s;
 constexpr Duration kWaitToLeave = 3s;
 constexpr Duration kWaitForStatedProgress = 4s;
 // Progress that is still undelivered after this is left for the feed's next request to supersede.
@@ -77,17 +81,43 @@ Task<> ProgressReporter::announce(uint64_t request) {
     co_await gathered->wait_until(accounts_.at(request).began_at + kGatherTime);
     stop_gathering(request);
   }
-  while (!accounts_.at(request).announced) {
+  for (Duration patience = clock_reachable_ ? kWaitForClock : 0ms; !accounts_.at(request).announced;
+       patience = kWaitForClock) {
     const Future<Result<>> heard(runtime_);
     add_waiter({heard});
-    const Result<> verdict = co_await report_soon(heard, clock_reachable_ ? kWaitForClock : 0ms);
+    const Result<> verdict = co_await report_soon(heard, patience);
     if (!verdict && !verdict.error().is(sqlstate::kUnavailable)) throw Error(verdict.error());
-    if (verdict && deferred_.contains(request)) {
+    if (verdict ? deferred_.contains(request) : co_await expects_detour()) {
       co_await sleep(runtime_, kDeferralPause);
     } else {
       accounts_.at(request).announced = true;
     }
   }
+}
+
+// A clock that only this node cannot reach goes on moving the watermark, and would pass the write unawares.
+Task<bool> ProgressReporter::expects_detour() {
+  if (!is_cut_off_) {
+    inquired_at_ = runtime_.now();
+    const auto inquire = [](partition::Router& router, partition::TablePtr table,
+                            Future<bool> answer) -> Task<> {
+      answer.set(co_await is_cut_off_from_clock(router, std::move(table)));
+    };
+    const partition::TablePtr table = router_.table(table_);
+    tasks_.spawn(inquire(router_, table, is_cut_off_.emplace(runtime_)));
+  }
+  const Future<bool> is_cut_off = *is_cut_off_;
+  co_return co_await is_cut_off&& runtime_.now() < inquired_at_ + kWaitForDetour;
+}
+
+Task<> ProgressReporter::announce_transaction(uint64_t hold) {
+  accounts_.at(hold).is_transaction = true;
+  return announce(hold);
+}
+
+void ProgressReporter::note_statement(uint64_t request, bool is_first) {
+  accounts_.at(request).is_statement = true;
+  accounts_.at(request).announced = is_first;
 }
 
 void ProgressReporter::note_typical(uint64_t request, Timestamp time) {
@@ -355,10 +385,13 @@ void ProgressReporter::describe_requests(FeedReport& report) {
       if (!span) continue;
       report.earliest[number] = span->begin;
       report.typical[number] = span->end - 1us;
-      if (!account.announced) report.waiting.insert(number);
     } else if (account.typical && !account.is_passed) {
       report.typical[number] = *account.typical;
     }
+    // A stream cannot wait, because its client has been told to begin.
+    const bool can_wait =
+        account.is_transaction || (!named() && account.has_all_input && !account.is_statement);
+    if (can_wait && !account.announced) report.waiting.insert(number);
     if (named()) {
       if (account.progress) continue;  // It only waits for those before it.
       report.renewed_ago[number] = account.writes > 0 ? 0s : watched_ - account.wrote_after;
@@ -369,6 +402,7 @@ void ProgressReporter::describe_requests(FeedReport& report) {
     report.running.push_back(number);
     report.ages[number] = age_of(number);
   }
+  partition::layout_7::pack_waiting(report);
 }
 
 Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::optional<Instant> caught_up_at,
@@ -388,7 +422,10 @@ Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::op
     for (const Instant deadline = runtime_.now() + kDeliveryPatience; runtime_.now() < deadline;) {
       std::optional<ReportReceipt> receipt = co_await ask_clock(router_, table_, kWaitForClock, make_request);
       clock_reachable_ = receipt.has_value();
-      if (receipt) co_return std::move(*receipt);
+      if (!receipt) continue;
+      is_cut_off_.reset();
+      partition::layout_7::unpack_deferred(*receipt);
+      co_return std::move(*receipt);
     }
     co_return std::unexpected(unreachable(*router_.table(table_), std::array{partition::kClock}));
   } catch (const Error& error) {

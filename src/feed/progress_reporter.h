@@ -28,6 +28,11 @@ class ProgressReporter {
   // Returns once the clock knows to wait for the request, or has been out of reach for a moment: the
   // watermark cannot move without the clock, so there is no need to hold up records for it.
   Task<> announce(uint64_t request);
+  // The same for a transaction's hold, which may have to wait for the watermark to take its turn.
+  Task<> announce_transaction(uint64_t hold);
+  // Says that an unnamed request is a statement of a transaction. It never waits for a turn, since the turn
+  // waits for the transaction. The first needs no announcement, as the transaction still holds everything.
+  void note_statement(uint64_t request, bool is_first);
   // Keeps the feed and the request from being taken for silent while the result lives.
   [[nodiscard]] std::shared_ptr<void> note_write(uint64_t request);
   // Says where in time the request's latest write is. See FeedReport::typical.
@@ -71,6 +76,8 @@ class ProgressReporter {
     std::optional<Timestamp> first_typical;
     std::optional<Timestamp> typical;
     bool announced = false;
+    bool is_transaction = false;
+    bool is_statement = false;  // Of a transaction.
     // Rows of an earlier request were left unacknowledged while this one ran.
     bool overtakes = false;
     // Once finished.
@@ -103,6 +110,8 @@ class ProgressReporter {
   void add_waiter(Waiter waiter);
   // Sends the next report now, and returns what a waiter hears.
   Task<Result<>> report_soon(Future<Result<>> heard, Duration patience);
+  // For when the clock has not answered in time. Returns whether a write had better wait for a detour to it.
+  Task<bool> expects_detour();
   Task<> keep_reporting();
   // Fills in what a report says of the requests that are under way.
   void describe_requests(partition::FeedReport& report);
@@ -138,6 +147,10 @@ class ProgressReporter {
   Instant steady_since_;
   std::optional<Instant> opened_at_;
   bool clock_reachable_ = true;
+  // Both are of the clock's present silence: whether other nodes still reach it, and since when that is
+  // asked.
+  std::optional<Future<bool>> is_cut_off_;
+  Instant inquired_at_;
   // These two are from the last receipt.
   Timestamp watermark_ = kBeginningOfTime;
   std::set<uint64_t> deferred_;

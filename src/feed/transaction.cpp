@@ -54,7 +54,13 @@ Transaction::~Transaction() {
   if (always_counts()) report_later();
 }
 
-Task<> Transaction::announce() { return hold_.reporter_->announce(*hold_.number_); }
+Task<> Transaction::announce() { return hold_.reporter_->announce_transaction(*hold_.number_); }
+
+void Transaction::note_begin(const Request& request) {
+  const bool is_first = !std::exchange(has_had_request_, true);
+  if (request.number_ && request.reporter_ == hold_.reporter_)
+    request.reporter_->note_statement(*request.number_, is_first);
+}
 
 void Transaction::note_write(const Request& request) {
   if (request.typical_) hold_.reporter_->note_typical(*hold_.number_, *request.typical_);

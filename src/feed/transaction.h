@@ -17,8 +17,10 @@ class Transaction {
   Transaction(const Transaction&) = delete;
   ~Transaction();
 
-  // Returns once the clock knows of the hold. An unnamed request's own first report tells of it too.
+  // Returns once the clock knows of the hold. On a busy table that may take a second: see partition::Holds.
   Task<> announce();
+  // Call after announce(), as each of its requests begins.
+  void note_begin(const Request& request);
   // Call after each write of one of its requests.
   void note_write(const Request& request);
   // Call just before the request's finish(), which then moves no progress.
@@ -49,6 +51,7 @@ class Transaction {
   Request hold_;
   std::map<std::string, std::pair<std::shared_ptr<ProgressReporter>, Kept>> feeds_;
   bool is_overdue_ = false;
+  bool has_had_request_ = false;
   Timer timeout_;
 };
 

@@ -407,7 +407,7 @@ def slow_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 def check_that_overlapping_writes_let_the_watermark_move(cluster: Cluster, meters: Meters, way: str,
                                                          has_stragglers: bool) -> None:
     began, is_over = time.monotonic(), threading.Event()
-    endings = {"INSERT": "", "DO NOTHING": "ON CONFLICT DO NOTHING",
+    endings = {"INSERT": "", "BEGIN": "", "DO NOTHING": "ON CONFLICT DO NOTHING",
                "DO UPDATE": "ON CONFLICT (meter, ts) DO UPDATE SET note = excluded.note"}
 
     def present() -> float:
@@ -430,8 +430,9 @@ def check_that_overlapping_writes_let_the_watermark_move(cluster: Cluster, meter
                         copy.write("".join(f"{meter}\t{at(second)}\n" for meter, second in rows))
                 else:
                     values = ", ".join(f"({meter}, '{at(second)}')" for meter, second in rows)
-                    connection.execute(
-                        f"INSERT INTO {meters.table} (meter, ts) VALUES {values} {endings[way]}".encode())
+                    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES {values} {endings[way]}"
+                    for sql in ["BEGIN", insert, insert, "COMMIT"] if way == "BEGIN" else [insert]:
+                        connection.execute(sql.encode())
 
     with ThreadPoolExecutor(12) as pool:
         writers = [pool.submit(keep_writing, number) for number in range(12)]
@@ -443,15 +444,15 @@ def check_that_overlapping_writes_let_the_watermark_move(cluster: Cluster, meter
             is_over.set()
         for writer in writers:
             writer.result()
-    assert names_in_finals(meters) <= {None}
 
 
-@pytest.mark.parametrize("way", ["INSERT", "DO NOTHING", "DO UPDATE", "COPY", "HTTP"])
+@pytest.mark.parametrize("way", ["INSERT", "BEGIN", "DO NOTHING", "DO UPDATE", "COPY", "HTTP"])
 @pytest.mark.parametrize("has_stragglers", [False, True])
 def test_finals_keep_coming_under_writes_that_always_overlap(slow_cluster: Cluster, way: str,
                                                              has_stragglers: bool) -> None:
     meters = Meters(slow_cluster[0], FORGIVING + ", feed_timeout = 'never'")
     check_that_overlapping_writes_let_the_watermark_move(slow_cluster, meters, way, has_stragglers)
+    assert names_in_finals(meters) <= {None}
 
 
 def test_so_they_do_before_an_upgrade_is_finalized(make_cluster: Callable[..., Cluster]) -> None:
@@ -461,11 +462,28 @@ def test_so_they_do_before_an_upgrade_is_finalized(make_cluster: Callable[..., C
         set_disk(node, sync_ms=30)
     cluster.restart()
     cluster.await_health()
-    meters = Meters(cluster[0], FORGIVING + ", feed_timeout = 'never'")
-    meters.node.sql(f"CALL seal('{meters.table}', '{at(50)}')")
-    check_that_overlapping_writes_let_the_watermark_move(cluster, meters, "INSERT", has_stragglers=True)
+    for way in "INSERT", "BEGIN":
+        meters = Meters(cluster[0], FORGIVING + ", feed_timeout = 'never'")
+        meters.node.sql(f"CALL seal('{meters.table}', '{at(50)}')")
+        check_that_overlapping_writes_let_the_watermark_move(cluster, meters, way, has_stragglers=True)
+        assert names_in_finals(meters) <= {None}
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         meters.node.sql("CALL confirm_time(now())")
+
+
+def test_and_while_some_writes_go_through_the_previous_release(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        set_disk(node, sync_ms=30)
+    previous_release(cluster)
+    meters = Meters(cluster[0], FORGIVING + ", feed_timeout = 'never'")
+    cluster.await_health()
+    node = cluster.leader(meters.table)  # The clock lives with the first partition.
+    node.program = None
+    node.restart()
+    cluster.await_health()
+    eventually(lambda: cluster.leader(meters.table) is node)
+    check_that_overlapping_writes_let_the_watermark_move(cluster, meters, "BEGIN", has_stragglers=False)
 
 
 def test_a_transaction_is_shown_to_hold_the_watermark(shared_cluster: Cluster) -> None:

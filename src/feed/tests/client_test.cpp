@@ -49,14 +49,16 @@ std::vector<Reading> all_meters(int64_t second) {
 
 class FeedTest : public testing::Test {
  protected:
-  FeedTest() {
+  explicit FeedTest(const partition::Replicas& clock = {"a:1", "b:1", "c:1"}) {
     partition::TableDef table{.id = 1, .name = "readings", .key = {0, 1}, .hash_key = {0}, .event_time = 1};
     table.schema = {{"meter", {TypeId::kBigint}}, {"ts", {TypeId::kTimestamp}}, {"load", {TypeId::kBigint}}};
     table.options.retention = 24h;
     table.partitions = {{"a:1", "b:1", "c:1"}, {"b:1", "c:1", "a:1"}, {"c:1", "a:1", "b:1"}};
-    table.clock = table.partitions[0];
+    table.clock = clock;
     table_ = std::make_shared<partition::TableDef>(table);
-    for (const Address& node : table.clock) start(world_.add_node(node), true);
+    std::set<Address> nodes(clock.begin(), clock.end());
+    nodes.insert(table.partitions[0].begin(), table.partitions[0].end());
+    for (const Address& node : nodes) start(world_.add_node(node), true);
     sim::Machine& machine = world_.add_client();
     client_machine_ = &machine;
     router_ = &route(machine);
@@ -337,6 +339,55 @@ TEST_F(FeedTest, AWriteThatWasAnsweredJustBeforeItsNodeDiedIsNamedInNoFinal) {
   for (const Address& node : table_->clock) start(world_.machine(node));
   world_.run(partition::seal(*router_, 1, at(100)));
   EXPECT_THAT(clock().marks.absences, testing::IsEmpty());
+}
+
+class AClockOnOtherNodes : public FeedTest {
+ protected:
+  AClockOnOtherNodes() : FeedTest({"d:1", "e:1", "f:1"}) {
+    write({{1, 10}}, {Progress::Kind::kStated, at(10)});
+    world_.run_for(5s);
+  }
+};
+
+TEST_F(AClockOnOtherNodes, AWriteWaitsForADetourToIt) {
+  Client& on_a = world_.machine("a:1").emplace<Client>(*routers_["a:1"]);
+  for (int64_t round = 1; round <= 10; ++round) {
+    for (const Address& node : table_->clock) {
+      world_.cut("a:1", node);
+      world_.cut(node, "a:1");
+    }
+    Request request = on_a.begin(table_, "");
+    EXPECT_THAT(world_.run(request.write(batch_of(*table_, {{2, 100 * round}}), 8s)), ElementsAre(kSaved));
+    const std::optional<Timestamp> watermark = clock().marks.watermark;
+    write({}, {Progress::Kind::kStated, at(100 * round + 50)});
+    EXPECT_EQ(clock().marks.watermark, watermark);
+    world_.run(request.finish({Progress::Kind::kUnchanged}));
+    world_.heal();
+    world_.run_for(10s);
+  }
+}
+
+// This is the known issue holds-2. The last two expectations show it, and must change when it is fixed.
+TEST_F(AClockOnOtherNodes, AClientHasNoDetourAndIsPassedUnnamed) {
+  for (const Address& node : table_->clock) world_.cut(client_machine_->address(), node);
+  Request request = client_->begin(table_, "");
+  EXPECT_THAT(world_.run(request.write(batch_of(*table_, {{2, 100}}), 8s)), ElementsAre(kSaved));
+  Client& on_a = world_.machine("a:1").emplace<Client>(*routers_["a:1"]);
+  world_.run(on_a.begin(table_, "north").finish({Progress::Kind::kStated, at(200)}));
+  const partition::ClockState marks = world_.run(partition::read_clock(*routers_["a:1"], 1)).marks;
+  EXPECT_EQ(marks.watermark, at(200));
+  EXPECT_THAT(marks.absences, testing::IsEmpty());
+}
+
+TEST_F(AClockOnOtherNodes, NoneWaitsLongIfItHasNoMajority) {
+  Client& on_a = world_.machine("a:1").emplace<Client>(*routers_["a:1"]);
+  for (const Address& node : table_->clock) world_.isolate(node);
+  for (const Duration limit : {2s, 1s}) {
+    Request request = on_a.begin(table_, "");
+    EXPECT_THAT(world_.run(request.write(batch_of(*table_, {{2, limit / 1s}}), 8s), limit),
+                ElementsAre(kSaved));
+    world_.run_for(3s);
+  }
 }
 
 TEST_F(FeedTest, ALongRestIsNoOutage) {

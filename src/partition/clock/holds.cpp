@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/finalized.h"
+
 namespace millrace::partition {
 namespace {
 
@@ -15,6 +17,9 @@ constexpr Duration kLongPatience = 30s;
 constexpr int kPatiencesRemembered = 10;
 // How long a move waits before it takes its turn, and then how long new writes wait for it at most.
 constexpr Duration kTurnTime = 1s;
+// A turn that fails has made writers wait for nothing. From the second in a row, the pause before the next
+// doubles, this often at most.
+constexpr int kPauseDoublingsMax = 4;
 // A chain of writes times out in so many steps, which bounds the memory.
 constexpr int kStepsPerTimeout = 256;
 
@@ -80,16 +85,22 @@ std::set<uint64_t> Holds::hear(const FeedReport& report, Instant now, const Tabl
     if (report.feed.empty()) {
       hold.times = times_of_unnamed(report, request, history_before);
       hold.is_named_if_passed = true;
+      hold.has_asked |= report.waiting.contains(request);
+      hold.gives_way_to.reset();
+      if (!is_finalized() && !hold.has_asked && !hold.has_known_rows())
+        hold.gives_way_to = value_of(report.earliest, request).value_or(kEndOfTime);
     } else {
       // The feed's progress may have overtaken it under the last leader.
       if (was_holding && now - age < term_began_at_) hold.times = {};
       hold.is_named_if_passed = report.streams.contains(request);
       if (report.active || !known) hold.timed_from = now;
     }
-    if (!known && turn_ && turn_->began_at && hold.times.begin < turn_->to &&
-        report.waiting.contains(request)) {
+    if (hold.is_deferred) hold.heard_first_at = now;
+    hold.is_deferred = (!known || hold.is_deferred) && report.waiting.contains(request) && turn_ &&
+                       turn_->is_on(now) && hold.times.begin < turn_->to;
+    if (hold.is_deferred) {
       deferred.insert(request);
-      continue;
+      hold.times = {turn_->to, std::max(turn_->to, hold.times.end)};
     }
     if (const std::optional<Duration> ago = value_of(report.renewed_ago, request)) {
       hold.timed_from = now - *ago;
@@ -103,6 +114,8 @@ std::set<uint64_t> Holds::hear(const FeedReport& report, Instant now, const Tabl
     sender.holds.emplace(request, hold);
   }
   if (!sender.holds.empty()) feeds_[report.feed][report.sender] = std::move(sender);
+  // This may have been the end of an old write, whose client is about to begin another.
+  begin_turn_if_due(now);
   return deferred;
 }
 
@@ -150,13 +163,16 @@ std::optional<Timestamp> Holds::allow(std::optional<Timestamp> watermark, std::o
     overdue_ = due_since_.front().second;
 
   Timestamp allowed = wanted;
-  Timestamp allowed_by_streams = wanted;
+  Timestamp allowed_by_feeds = wanted;
   for_each_in_force([&](const std::string& feed, const Hold& hold) {
     const bool times_out_with_others = feed.empty() && !hold.is_renewed;
-    const Timestamp limit = std::max({reached, hold.times.begin, times_out_with_others ? overdue_ : reached});
+    Timestamp limit = std::max({reached, hold.times.begin, times_out_with_others ? overdue_ : reached});
     if (reached >= hold.times.end) return;
+    if (hold.gives_way_to && turn_ && turn_->is_on(now))
+      limit =
+          std::max(limit, std::min(turn_->to, hold.gives_way_to < reached ? kEndOfTime : *hold.gives_way_to));
     allowed = std::min(allowed, limit);
-    if (!hold.has_known_rows()) allowed_by_streams = std::min(allowed_by_streams, limit);
+    if (!feed.empty()) allowed_by_feeds = std::min(allowed_by_feeds, limit);
   });
   if (!timeout || allowed == wanted) {
     due_since_.clear();
@@ -165,24 +181,39 @@ std::optional<Timestamp> Holds::allow(std::optional<Timestamp> watermark, std::o
                                     now - due_since_.back().first >= *timeout / kStepsPerTimeout)) {
     due_since_.emplace_back(now, wanted);
   }
-  follow_turn(allowed, allowed_by_streams, now);
+  follow_turn(allowed, allowed_by_feeds, now);
   return allowed > kBeginningOfTime ? std::optional(allowed) : std::nullopt;
 }
 
-// If every write of a busy table has a straggler, one of them is always in the watermark's way. So the move
-// takes its turn among them, as a writer does among the readers of a lock: new writes wait until the running
-// ones have ended. That is of no use while a write that is already old is still running.
+bool Holds::Turn::is_on(Instant now) const { return began_at && now - *began_at < kTurnTime; }
+
 void Holds::follow_turn(Timestamp allowed, Timestamp wanted, Instant now) {
-  if (allowed >= wanted) return turn_.reset();
-  const bool is_over = turn_ && (allowed >= turn_->to || wanted < turn_->to ||
-                                 (turn_->began_at && now - *turn_->began_at >= kTurnTime));
-  if (!turn_ || is_over) turn_ = {wanted, now};
-  if (turn_->began_at || now - turn_->wanted_at < kTurnTime) return;
+  if (allowed >= wanted || (turn_ && allowed >= turn_->to)) {
+    turns_failed_ = 0;
+    turn_.reset();
+  } else if (turn_ && turn_->began_at && !turn_->is_on(now)) {
+    turns_failed_ = std::min(turns_failed_, kPauseDoublingsMax) + 1;
+    turn_.reset();
+  } else if (turn_ && wanted < turn_->to) {
+    turn_.reset();
+  }
+  if (allowed >= wanted) return;
+  if (!turn_) turn_ = {wanted, now};
+  turn_->last_wanted = wanted;
+  begin_turn_if_due(now);
+}
+
+// A turn is of no use while a write that is already old is still in the way.
+void Holds::begin_turn_if_due(Instant now) {
+  const Duration pause = kTurnTime * (1 << std::max(turns_failed_ - 1, 0));
+  if (!turn_ || turn_->began_at || now - turn_->wanted_at < pause) return;
   bool has_old_write = false;
   for_each_in_force([&](const std::string& /*feed*/, const Hold& hold) {
-    has_old_write |= hold.times.begin < wanted && now - hold.heard_first_at >= kTurnTime;
+    has_old_write |= hold.times.begin < turn_->last_wanted && now - hold.heard_first_at >= kTurnTime;
   });
-  if (!has_old_write) turn_ = {wanted, now, now};
+  if (has_old_write) return;
+  turn_->to = turn_->last_wanted;
+  turn_->began_at = now;
 }
 
 bool Holds::pins(std::optional<Timestamp> watermark) const {

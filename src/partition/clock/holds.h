@@ -19,6 +19,9 @@ using WritingSenders = std::map<uint64_t, std::string>;
 // - Any other unnamed write, or a transaction, holds it where it is, unless it is loading history.
 // - A named feed's request holds it once another sender has reported progress for that feed, at the progress
 //   from before. A sender keeps its own requests in order by itself.
+//
+// On a busy table some unnamed write may always be in the way. So the watermark takes its turn among them, as
+// a writer does among the readers of a lock: new ones wait until the running ones have ended.
 class Holds {
  public:
   // It stands for unnamed writes wherever a feed's name is shown.
@@ -62,6 +65,10 @@ class Holds {
     bool is_renewed = false;  // Its timeout has begun again since it began.
     bool is_named_if_passed = true;
     bool has_timed_out = false;
+    bool has_asked = false;    // Its sender has asked whether it may begin.
+    bool is_deferred = false;  // The answer was no, so it holds only from where the turn leads.
+    // Set if its sender may be of 0.5.1, which cannot be made to wait. A turn then passes it as far as this.
+    std::optional<Timestamp> gives_way_to;
 
     bool has_known_rows() const { return times.end < kEndOfTime; }
   };
@@ -74,11 +81,14 @@ class Holds {
 
     bool is_waited_for(const Hold& hold) const { return !is_gone && !hold.has_timed_out; }
   };
-  // A move of the watermark that only writes with known rows are keeping back.
+  // A move of the watermark that only unnamed writes are keeping back.
   struct Turn {
     Timestamp to;
     Instant wanted_at;
-    std::optional<Instant> began_at;  // From then on, new writes with rows before `to` wait.
+    Timestamp last_wanted = to;       // It becomes `to` when the turn begins.
+    std::optional<Instant> began_at;  // From then on, new writes that may have rows before `to` wait.
+
+    bool is_on(Instant now) const;
   };
 
   // Removes what is known of the report's sender, and returns it.
@@ -86,6 +96,7 @@ class Holds {
   // Calls `visit(feed, hold)` for each hold that the watermark waits for.
   void for_each_in_force(const auto& visit) const;
   void follow_turn(Timestamp allowed, Timestamp wanted, Instant now);
+  void begin_turn_if_due(Instant now);
 
   Instant term_began_at_;
   std::map<std::string, std::map<uint64_t, Sender>> feeds_;  // Unnamed writes are under the empty name.
@@ -93,6 +104,7 @@ class Holds {
   std::deque<std::pair<Instant, Timestamp>> due_since_;
   Timestamp overdue_ = kBeginningOfTime;  // It has been due there for the whole timeout.
   std::optional<Turn> turn_;
+  int turns_failed_ = 0;  // In a row.
 };
 
 }  // namespace millrace::partition

@@ -7,6 +7,7 @@
 #include "partition/admission/group_commit.h"
 #include "partition/clock/client.h"
 #include "partition/clock/poll.h"
+#include "partition/clock/turns_in_layout_7.h"
 #include "partition/routing/branches.h"
 #include "partition/table/placement.h"
 
@@ -285,8 +286,10 @@ Task<ReportFeed::Reply> ClockReplica::serve(ReportFeed request) {
   const std::shared_ptr<Term> term = wake();
   const std::optional<Moment> now = co_await await_moment(term);
   if (!now) co_return redirect<ReportFeed::Reply>();
-  const FeedReport& report = request.report;
+  FeedReport& report = request.report;
+  const bool was_packed = layout_7::unpack_waiting(report);
   ReportReceipt receipt = term->timekeeper.hear(report, *now);
+  if (was_packed) layout_7::pack_deferred(receipt);
   if (!std::exchange(term->has_news, true)) news_.notify();
 
   // A sender starts writing on this answer, so the next leader must know to wait for it.

@@ -610,6 +610,54 @@ TEST_F(AStragglerInEveryWrite, NoneWaitsBehindOneThatIsStuck) {
   EXPECT_EQ(marks().watermark, at(100));
 }
 
+class APoolOfTransactions : public TimekeeperTest {
+ protected:
+  APoolOfTransactions() {
+    moment_.options.feed_timeout = 300s;
+    state("north", progress_);
+  }
+
+  // A tenth of a second later, the last of these asks to begin. Returns whether it may.
+  bool ask(const std::vector<uint64_t>& running) {
+    pass(100ms);
+    state("north", ++progress_);
+    return keeper_->hear({.sender = 7, .running = running, .waiting = {running.back()}}, moment_)
+        .deferred.empty();
+  }
+
+  int64_t progress_ = 100;
+};
+
+TEST_F(APoolOfTransactions, NewOnesWaitAndHoldTheWatermarkWhereItWasDueWhenTheyCame) {
+  uint64_t request = 1;
+  while (ask({request, request + 1})) ASSERT_LT(++request, 15);
+  const Timestamp due = at(progress_ - 1);
+  EXPECT_FALSE(ask({request, request + 1}));
+  EXPECT_EQ(marks().watermark, at(101));
+  ask({request + 1});
+  EXPECT_TRUE(ask({request + 1}));
+  EXPECT_EQ(marks().watermark, due);
+  EXPECT_THAT(marks().absences, IsEmpty());
+}
+
+TEST_F(APoolOfTransactions, AChainThatNeverLeavesAGapSeldomWaitsAndIsNotPassed) {
+  int waits = 0;
+  for (uint64_t request = 1; request < 600; ++request) {
+    int tries = 0;
+    while (!ask({request, request + 1})) ASSERT_LE(++tries, 10);
+    waits += tries > 0;
+  }
+  EXPECT_THAT(waits, testing::AllOf(testing::Ge(1), testing::Le(8)));
+  EXPECT_EQ(marks().watermark, at(101));
+}
+
+TEST_F(APoolOfTransactions, NoneWaitsBehindALongOneAndItsClientsNextDoes) {
+  for (uint64_t request = 2; request < 100; ++request) EXPECT_TRUE(ask({1, request, request + 1}));
+  keeper_->hear({.sender = 7, .running = {100}}, moment_);
+  EXPECT_THAT(keeper_->hear({.sender = 7, .running = {100, 101}, .waiting = {101}}, moment_).deferred,
+              ElementsAre(101));
+}
+
 TEST_F(TimekeeperTest, WritesThatFollowEachOtherBetweenRoundsDoNotStopTheWatermark) {
   hear({.sender = 7, .running = {1}});
   state("north", 100);

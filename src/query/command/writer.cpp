@@ -37,6 +37,7 @@ class StreamWriter : public Writer {
             session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver)),
         ended_one_(session.engine.runtime()) {
     request_.gather();
+    if (feed::Transaction* whole = transaction()) whole->note_begin(request_);
   }
 
   // A write that is given up may be saved all the same.
@@ -201,9 +202,8 @@ class ReferenceWriter : public Writer {
 
 // A driver sends one load as many statements. If each moved the watermark, it would make the next one late.
 Task<> hold_watermark(SessionState& session, partition::TablePtr table) {
-  if (!session.in_transaction() || session.settings.resends() || session.holds.contains(table->id)) co_return;
-  feed::Transaction& hold = session.holds.try_emplace(table->id, session.engine.feeds, table).first->second;
-  if (!session.settings.show("millrace.feed").empty()) co_await hold.announce();
+  if (!session.in_transaction() || session.settings.resends()) co_return;
+  co_await session.holds.try_emplace(table->id, session.engine.feeds, table).first->second.announce();
 }
 
 }  // namespace
