@@ -12,6 +12,7 @@ import pytest
 from harness.changing_broker import ChangingBroker
 from harness.cluster import Cluster
 from harness.erasure import upgrade
+from harness.known import known_issue, where_it_shows
 from harness.programs import PREVIOUS
 from harness.topics import ChangingTopic
 
@@ -94,16 +95,31 @@ def test_a_later_zone_does_not_place_the_hour(topic: ChangingTopic, zone: str) -
 
 
 @pytest.mark.slow
-def test_a_night_that_0_5_1_inferred_gets_no_other_keys(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("options", [
+    pytest.param(WITH_OFFSETS % "+ INTERVAL '1 minute'", id="other keys"),
+    pytest.param("repeated_hour = second", id="other pass", marks=known_issue(
+        "hours-10: a later option that contradicts what 0.5.1 inferred saves a message in both passes"))])
+def test_a_night_that_0_5_1_inferred_gets_no_other_keys(make_cluster: Callable[..., Cluster],
+                                                        options: str) -> None:
     cluster = make_cluster()
     for node in cluster.nodes:
         node.program = PREVIOUS
     cluster.form()
+    records = [local(step, meter) for step in range(16) for meter in (1, 2) if (step, meter) != (9, 2)]
     with closing(ChangingBroker()) as broker:
         topic = subscribed(cluster, broker)
-        topic.make(log := ["invalid", *(json.dumps([local(step)]) for step in range(16))])
+        topic.make(log := ["invalid", *(json.dumps([record]) for record in records)])
         topic.await_commit(len(log))
-        assert stored(topic) == NIGHT
+        assert stored(topic) == NIGHT and topic.count() == len(records)
         upgrade(cluster)
-        refresh(topic, log, WITH_OFFSETS % "+ INTERVAL '1 minute'")
-        assert stored(topic) == NIGHT
+        refresh(topic, log, options)
+        with where_it_shows():
+            assert stored(topic) == NIGHT and topic.count() == len(records)
+
+
+@known_issue("hours-11: an interval that ends as the clocks go back is stored an hour late")
+def test_the_end_of_the_first_pass_is_not_taken_for_that_of_the_second(topic: ChangingTopic) -> None:
+    topic.make([json.dumps({"meter": 1, "ts": "2025-10-26 03:00", "kw": kw}) for kw in range(2)])
+    topic.await_commit(2)
+    with where_it_shows():
+        assert topic.node.sql(f"SELECT 1 FROM {topic.table} WHERE kw = 0 AND ts = '2025-10-26 02:00Z'") == []
