@@ -55,6 +55,15 @@ TEST_F(ManyErasures, AVacuumGetsItsTurnWhileSweepsBeginByThemselves) {
   const int before = erased;
   sql("VACUUM r");
   EXPECT_GE(sql("SELECT count(*) FROM millrace.erasures WHERE state = 'purged'").at(0), before - 4);
+
+  // Slow disks make the sweeps long, and the gaps between them short.
+  for (size_t i = 0; i < nodes.size(); ++i) nodes.machine(i).disk_faults.latency = 60ms;
+  constexpr int kVacuums = 6;
+  const int at_start = erased;
+  for (int i = 0; i < kVacuums; ++i) sql("VACUUM r");
+  // About 30 keys are erased during a VACUUM that waits for one sweep, and twice as many if it has to find a
+  // gap.
+  EXPECT_LT(erased - at_start, 42 * kVacuums);
 }
 
 TEST_F(ManyErasures, AVacuumNeedsNoMemory) {
