@@ -212,3 +212,18 @@ def test_another_cluster_knows_only_the_erasures_before_the_last_backup(
     other.run("restore", tmp_path)
     customers.node = other[0]
     assert 2 in customers.counts()
+
+
+def test_a_copy_whose_receipts_were_lost_can_be_left_out(cluster: Cluster, tmp_path: Path) -> None:
+    customers = Customers(cluster[0], "partitions = 1")
+    customers.send([record(1, 0), record(2, 0)])
+    cluster.run("backup", tmp_path)
+    restore = ["restore", str(tmp_path), "--table", customers.table, "--as", "copy"]
+    cluster.run(*restore)
+    customers.erase(1)
+    too_many = ",".join(f'{{"meter": "{number}"}}' for number in range(100_001))
+    customers.sql(f"CALL erase('copy', '[{too_many}]')")
+    customers.sql("DROP TABLE copy")
+    assert "--erasures-of-copies=ignore" in cluster.run(*restore, check=False).stderr
+    cluster.run(*restore, "--erasures-of-copies=ignore")
+    assert customers.counts("copy") == {2: 1}

@@ -51,7 +51,8 @@ def inspect_restored(clerk: Clerk, elsewhere: Run) -> None:
         clerk.pause("a backup")
     name, grid = clerk.backups[len(clerk.backups) // 2]
     inspector = Inspector(elsewhere, "inspector", grid)
-    if not inspector.command("restore", clerk.location(), "--backup", name):
+    # Nobody erases from the run's copies, and one that is dropped during a fault cannot say so.
+    if not inspector.command("restore", clerk.location(), "--backup", name, "--erasures-of-copies=ignore"):
         raise RuntimeError("a restore failed without a fault")
     grid.expire(inspector.retained_from())
     grid.recompute()

@@ -178,8 +178,13 @@ class Search {
     co_await own_.read(archive_, judged_, known, gaps);
     for (const auto& [identity, copy] : copies_) {
       KnownReceipts of_copy;
+      const size_t known_gaps = gaps.size();
       co_await copy.sources.read(archive_, judged_, options_.applies_erasures_of_copies ? known : of_copy,
                                  gaps);
+      for (Error& gap : std::span(gaps).subspan(known_gaps)) {
+        gap = Error(gap.code(), "{} (it is only a copy, which --erasures-of-copies=ignore leaves out)",
+                    gap.message());
+      }
       if (!co_await erases_more(of_copy, known, began_at)) continue;
       throw Error(
           kNeedsOperator,
