@@ -164,6 +164,7 @@ def test_a_pass_that_0_5_1_left_open_gives_its_zone_to_no_later_message(old_clus
     eventually(lambda: topic.readers("state") == {("running",)})
 
 
+@pytest.mark.slow
 def test_a_first_zone_applies_to_all_that_comes_after_a_failover(cluster: Cluster,
                                                                  broker: ChangingBroker) -> None:
     topic = ChangingTopic(cluster[0], broker)
