@@ -10,7 +10,8 @@
 | Allow any offset, as in `ts - interval '15 minutes'` | A change would then touch records at a distance that differs from view to view |
 | **`closed => 'left'` or `'right'`, which is required beside such a window** | Chosen. Stored views keep their joins |
 
-The check goes by the names of columns and their aliases. So it also sees a join in a subquery, or under a window over a `WITH` query. It may ask for a side where two unrelated columns have one name, which does no harm.
+The check goes by the names of columns and their aliases. So it also sees a join in a subquery, or under a window over a `WITH` query or a plain view. The first build missed plain views, lists of column names, casts and `UNION`. It may ask for a side where two unrelated columns have one name, which does no harm.
+Only the statement's own text is refused, so stored views go on. One that gets a join later, when a plain view under it is replaced, is not checked again.
 Until an upgrade is finalized `closed` is refused, so it is not required either.
 
 ## How it runs

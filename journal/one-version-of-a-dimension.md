@@ -41,8 +41,8 @@ If the two differ, it reads again at a pin. It still uses saved windows then, pa
 
 ## What it does not cover
 
-- Before an upgrade is finalized, messages have no digests and no pins, so ways 1 and 3 stay open until then.
-- A saver that reads some groups of a saved window again does not compare the colocated share with that of the other groups, unless records can move between them. Each group has one state, and the next restatement brings the others there. Computing the whole window instead would rewrite a month of every meter at each change.
+- Before an upgrade is finalized, messages have no digests and no pins, so ways 1 and 3 stay open until then. Nor does a leader of 0.5.1 align panes. With one such node of three, a joining view got no revisions while a price changed eight times a second. Finals and reads go on.
+- Where each key's records are in one group, the groups that a patch reads again may join later colocated rows than the others. Each key has one state, and the next restatement brings the others there. Computing the whole window instead would rewrite a month of every meter at each change. Other groupings [do compute it](bugs/channels-1-one-meter-joins-two-prices.md).
 - A leader that is lost during a pinned read makes it start again.
 
 ## What it costs
@@ -59,4 +59,14 @@ Counters showed why the first lost revisions. After each erasure, leaders read t
 Shards also align to the snapshots that their open panes came from, and a restatement's round gives a revision a head start. Those two were not measured alone.
 
 About one window in 25 still skips a revision, because a seal has passed the refresh. Refreshing again at once was written and dropped, since leaders would give the same recent panes in a loop.
-The last build scanned a third more records than 0.5.1, probably because readers now meet shards that are at different points of an alignment. That needs measuring on a quiet machine.
+
+That run scanned a third more records than 0.5.1, but further ones showed this to be noise. They had `--seed 7`, and each cell gives 0.5.1 first.
+
+| pair | records scanned | provisional rows | CPU-seconds | median final, ms |
+|---|---|---|---|---|
+| 30 s, one after the other | 2.7M, 2.5M | 242,000, 264,000 | 58, 55 | 148, 86 |
+| The same, beside other tests | 3.3M, 3.1M | 243,000, 204,000 | 56, 49 | 118, 411 |
+| 45 s, both at once on four cores | 13.4M, 34.7M | 207,000, 181,000 | 103, 101 | 1,019, 1,664 |
+| The same again | 28.6M, 16.9M | 213,000, 205,000 | 98, 95 | 1,216, 1,206 |
+
+The longer runs have a feeder's move. On starved cores the shards' finals then stop agreeing in both releases, and subscribers compute windows from the records. All 1,036 disagreements that were logged in two such runs were of the counts of changes, which 0.5.1 compares too. None was of a torn window.

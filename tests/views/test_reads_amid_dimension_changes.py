@@ -97,3 +97,36 @@ def test_views_on_views_join_one_price_while_a_node_is_lost(cluster: Cluster, op
         finally:
             has_ended.set()
         changing.result()
+
+
+def test_all_channels_of_a_meter_join_one_price_in_a_saved_window(cluster: Cluster) -> None:
+    """Corrections have the reader read the records of channel 1 again, and a price may change meanwhile."""
+    node, meters = cluster[0], 100
+    node.sql("""CREATE TABLE r (meter int, channel int, ts timestamptz, kw int,
+                PRIMARY KEY (meter, channel, ts))
+                PARTITION BY HASH (meter) WITH (event_time = 'ts', partitions = 1)""")
+    node.sql("""CREATE TABLE price (meter int, since timestamptz, cents int, PRIMARY KEY (meter, since))
+                WITH (valid_from = 'since', colocate_with = 'r')""")
+    node.sql("INSERT INTO price SELECT g, '2020-01-01Z', 0 FROM generate_series(1, 400) g")
+    node.sql(f"""INSERT INTO r SELECT g, c, '{at(1)}', 0
+                 FROM generate_series(1, 400) g, generate_series(1, 3) c""")
+    node.sql("""CREATE MATERIALIZED VIEW v WITH (retention = '1 year') AS
+                SELECT window_start, meter, channel, max(kw) AS kw, max(cents) AS cents
+                FROM TUMBLE(r, ts, '1 minute') JOIN AS_OF(price, ts) USING (meter) GROUP BY 1, 2, 3""")
+    node.sql(f"CALL seal('r', '{at(3500)}')")
+    eventually(lambda: sum(one.metric("millrace_window_finals_saved_total") for one in cluster.nodes))
+
+    def change() -> None:
+        with node.connect() as writer:
+            for step in range(4 * meters):
+                if step % 10 == 0:
+                    writer.execute("UPDATE r SET kw = kw - 1 WHERE channel = 1 AND meter <= %s", [meters])
+                writer.execute("UPDATE price SET cents = cents + 1 WHERE meter = %s", [step % meters + 1])
+
+    with cluster[1].connect() as reader, ThreadPoolExecutor() as pool:
+        changing = pool.submit(change)
+        while not changing.done():
+            answer = ask(reader, """SELECT meter FROM v WHERE meter > 0
+                                    GROUP BY 1 HAVING min(cents) < max(cents)""")
+            assert (answer.error, answer.rows) == (None, [])
+        changing.result()

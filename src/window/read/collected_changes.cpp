@@ -21,6 +21,15 @@ bool can_change_groups(const ViewPlan& plan, const partition::TableDef& table) {
   });
 }
 
+// Whether the records that join one key's colocated rows can be in several groups, as with a meter's
+// channels.
+bool divides_hash_keys(const ViewPlan& plan, const partition::TableDef& table) {
+  const auto is_hashed = [&](uint32_t column) { return std::ranges::count(table.hash_key, column) > 0; };
+  return std::ranges::any_of(plan.keys, [&](const expr::Expr& key) {
+    return !std::ranges::all_of(expr::columns_used(key), is_hashed);
+  });
+}
+
 uint64_t records_in(std::span<const PackedPane> panes, TimeRange window) {
   uint64_t records = 0;
   for (const PackedPane& pane : panes) records += pane.range.overlaps(window) ? pane.records : 0;
@@ -71,15 +80,20 @@ bool CollectedChanges::has_pending() const { return through_ == kAll; }
 Task<std::set<TimeRange>> CollectedChanges::find_later_moves(std::vector<TimeRange> windows,
                                                              partition::ClockState marks) const {
   if (windows.empty()) co_return {};
-  const bool can_move = can_change_groups(states_view_->plan, *context_.router.table(view_->table()));
+  const partition::TablePtr table = context_.router.table(view_->table());
+  const bool can_move = can_change_groups(states_view_->plan, *table);
   if (!can_move && view_->def->dimensions.empty()) co_return {};
   // Pending changes have no number of their own, so only their count tells the later ones apart.
   const std::vector<PanesFound> found = co_await pull_changes(
       context_, set_, intersection(hull(windows.front(), windows.back()), {.begin = marks.cutoff}),
       {ChangesWanted{.after = has_pending() ? after_ : through_, .removed = true}}, marks, pin_.get());
-  std::erase_if(windows, [&, &later = found.front()](TimeRange window) {
+  const PanesFound& later = found.front();
+  // After a change of a key's colocated rows, one of its groups would join the new rows and another the old.
+  const bool needs_one_moment =
+      can_move || (later.changes.stamp.is_mixed && divides_hash_keys(states_view_->plan, *table));
+  std::erase_if(windows, [&](TimeRange window) {
     return !later.is_too_much && !later.changes.marked.overlaps(window) &&
-           (!can_move ||
+           (!needs_one_moment ||
             records_in(later.panes, window) == (has_pending() ? records_in(removed(), window) : 0));
   });
   co_return {windows.begin(), windows.end()};

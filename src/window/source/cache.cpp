@@ -222,7 +222,7 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
   }
   for (size_t i = 0; Pass& pass : passes) {
     note_corrections(*sets[i].set, reading.views, pass.panes);
-    reply.sets[i].changes.stamp = stamp_of(sets[i].set->dimensions, request.sets[i].range, reading.views);
+    reply.sets[i].changes.stamp.add(stamp_of(sets[i].set->dimensions, request.sets[i].range, reading.views));
     PanesFound& found = reply.sets[i++];
     found.is_too_much = pass.is_too_much;
     found.is_slow = pass.is_too_much && pass.is_slow;

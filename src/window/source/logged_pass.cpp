@@ -29,8 +29,10 @@ ChangesFound read_from_change_logs(Pass& pass, const PaneSet& set, ChangesWanted
     }
     for (const TimeRange times : changed->marked) found.marked.add(times);
     for (partition::LoggedChanges& entry : wanted.removed ? changed->removing : changed->logged) {
-      if (entry.count <= *through)
-        rows->entries.push_back(wanted.removed ? removals_of(entry) : std::move(entry));
+      if (entry.count > *through) continue;
+      // The records before and after such a change join different states of a colocated dimension.
+      found.stamp.is_mixed |= entry.dimension != 0;
+      rows->entries.push_back(wanted.removed ? removals_of(entry) : std::move(entry));
     }
   }
   found.marked = found.marked.within(pass.range);
