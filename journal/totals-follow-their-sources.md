@@ -12,7 +12,18 @@ The bugs totals-1 to totals-4, trya-2 and stress-3 each missed a path. The wait 
 That deleted 591 lines and added 115, without tests, of which `src/window` lost 198 and gained 20. With `settling.cpp` went the clock's two marks, 8 bytes of each change, two requests, and the waits in `erase`, `VACUUM` and backups.
 
 **Cost.** Each erasure has every total computed again for as far back as its source goes, and reads of those windows use the source until that is saved. Narrowing it to the windows in which the key had rows was rejected: a call that is repeated after a failure finds none.
-To name the totals that it lowers, `erase` also searches the source for the keys' rows. Neither cost was measured at scale.
+To name the totals that it lowers, `erase` also searches the source for the keys' rows.
+
+On three nodes that shared four cores, 500 meters had 118 days in an hourly roll-up (1.4 million rows) under a daily total, and one was erased every second for 40 s. Each release ran three times, in turn, on a loaded machine.
+
+| | 0.5.1 | now |
+|---|---|---|
+| Cores in use (0.13 to 0.18 without erasures) | 0.19 to 0.25 | 0.47 to 0.56 |
+| `erase`, median and slowest | 0.21 to 0.22 s, 0.38 s | 0.17 to 0.22 s, 0.51 s |
+| Delay of another view's finals, slowest | 0.23 s | 0.33 s |
+| A read of the whole total just afterwards | 0.02 to 0.08 s | 0.27 to 0.72 s |
+
+The total's subscriber had the last erasure within a second or so. Savers rest for three quarters of their time, but that read grows with the source's rows, and nothing larger was measured.
 
 ## When the source expires
 

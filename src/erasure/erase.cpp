@@ -207,17 +207,27 @@ class Erasure {
     const auto& [view, saved_in] = rollup;
     const Timestamp expired_before = std::min(restated_from_, erase_.before);
     if (expired_before <= window::kUsableTime.begin || !window::is_total(*state_, *view)) co_return;
-    Timestamp& from = lowered_from_[view->id] = co_await hold_input(*view);
+    const Timestamp computable_from = co_await first_computable_start(*view);
+    Timestamp from = computable_from;
     for (const catalog::Views::Ptr& source : catalog::views_under(*state_, *view)) {
-      if (window::is_total(*state_, *source)) from = std::max(from, co_await hold_input(*source));
+      if (window::is_total(*state_, *source)) from = std::max(from, co_await first_computable_start(*source));
     }
-    if (from > window::kUsableTime.begin)
-      from = window::Windows(window::window_of(view->plan)).first_starting_from(from).begin;
+    // A window is lowered even if a total under it is so only in the window's later part.
+    const window::Windows windows(window::window_of(view->plan));
+    lowered_from_[view->id] =
+        from > computable_from ? std::max(computable_from, windows.first_ending_after(from).begin) : from;
     if (from >= expired_before) co_return;
     refuse_until_finalized(fmt::format(R"(an erasure that lowers the saved totals of "{}")", view->name));
     for (const catalog::Views::Ptr& source : catalog::views_under(*state_, *view)) {
       if (co_await end_of_saved_rows(*source) > from + 1us) lowered_.insert(view->name);
     }
+  }
+
+  // Of the view's windows that have all their input. It keeps that so.
+  Task<Timestamp> first_computable_start(const catalog::ViewDef& view) {
+    const Timestamp from = co_await hold_input(view);
+    if (from <= window::kUsableTime.begin) co_return from;
+    co_return window::Windows(window::window_of(view.plan)).first_starting_from(from).begin;
   }
 
   // Just past the last of the view's saved windows in which the keys have rows whose records have expired.

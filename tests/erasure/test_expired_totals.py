@@ -1,6 +1,7 @@
 """A total equals its query over its source, also once its records have expired. So an erasure lowers it."""
 
 from collections.abc import Callable
+from datetime import datetime, timezone
 from pathlib import Path
 
 import psycopg
@@ -63,6 +64,27 @@ def test_it_stays_once_its_source_has_lost_the_windows(shared_cluster: Cluster) 
     [warning] = customers.erase(2)
     assert "stay" in warning and f"{customers.table}_total" in warning
     assert totals(customers) == [7, 7, 15]
+
+
+@pytest.mark.slow
+def test_it_is_named_if_the_total_under_it_is_lowered_only_in_part(shared_cluster: Cluster) -> None:
+    customers = Customers(shared_cluster[0])
+    table = customers.table
+    customers.view("each", "sum(kw) AS n", "meter", FOREVER, "1 minute")
+    customers.stack("total", "each", options=FOREVER)
+    customers.stack("upper", "total", options=FOREVER, size="1 hour")
+    customers.send([record(0, 0, 1), record(1, 0, 2), record(0, 3000, 4), record(1, 3000, 8)])
+    customers.expire_all()
+    customers.await_saved("upper", 3600)
+    age = datetime.now(timezone.utc) - datetime.fromisoformat(at(120))
+    customers.sql(f"ALTER MATERIALIZED VIEW $t_each SET (retention = '{age.total_seconds():.0f} seconds')")
+    eventually(lambda: customers.counts("$t_each") == {0: 1, 1: 1}, 120)
+
+    lowered, unchanged = customers.erase(1)
+    assert customers.sql("SELECT n FROM $t_total ORDER BY window_start") == [(3,), (4,)]
+    assert customers.sql("SELECT n FROM $t_upper") == [(7,)]
+    assert lowered.endswith(f"in: {table}_total, {table}_upper")
+    assert unchanged.endswith(f"in: {table}_total")
 
 
 @pytest.mark.slow
