@@ -14,3 +14,5 @@ A node finds a detour, but that takes a second of silence, 400 ms more, and a qu
 **What is left.** A program that uses the library gets no detours and may not ask that question. So its unnamed write can be passed unnamed while it reaches the write's partitions and not the clock's leader. So can a node's that finds no detour in 6 s. A named feed is safe, since the clock waits for its progress.
 
 The tests are `AClockOnOtherNodes` in `src/feed/tests/client_test.cpp`.
+
+The first fix shared its answer through a `Future`, which has one waiter, so a second write left the first waiting for good. The simulation found that, and `NorDoSeveralAtOnce` tests it.

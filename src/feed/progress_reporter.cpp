@@ -97,17 +97,19 @@ Task<> ProgressReporter::announce(uint64_t request) {
 
 // A clock that only this node cannot reach goes on moving the watermark, and would pass the write unawares.
 Task<bool> ProgressReporter::expects_detour() {
-  if (!is_cut_off_) {
-    inquired_at_ = runtime_.now();
-    const auto inquire = [](partition::Router& router, partition::TablePtr table,
-                            Future<bool> answer) -> Task<> {
-      answer.set(co_await is_cut_off_from_clock(router, std::move(table)));
-    };
+  if (!inquiry_) {
     const partition::TablePtr table = router_.table(table_);
-    tasks_.spawn(inquire(router_, table, is_cut_off_.emplace(runtime_)));
+    inquiry_ = std::make_shared<Inquiry>(runtime_);
+    tasks_.spawn(inquire(inquiry_, table));
   }
-  const Future<bool> is_cut_off = *is_cut_off_;
-  co_return co_await is_cut_off&& runtime_.now() < inquired_at_ + kWaitForDetour;
+  const std::shared_ptr<Inquiry> inquiry = inquiry_;
+  while (!inquiry->is_cut_off) co_await inquiry->answered.wait();
+  co_return *inquiry->is_cut_off&& runtime_.now() < inquiry->began_at + kWaitForDetour;
+}
+
+Task<> ProgressReporter::inquire(std::shared_ptr<Inquiry> inquiry, partition::TablePtr table) {
+  inquiry->is_cut_off = co_await is_cut_off_from_clock(router_, std::move(table));
+  inquiry->answered.notify();
 }
 
 Task<> ProgressReporter::announce_transaction(uint64_t hold) {
@@ -423,7 +425,7 @@ Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::op
       std::optional<ReportReceipt> receipt = co_await ask_clock(router_, table_, kWaitForClock, make_request);
       clock_reachable_ = receipt.has_value();
       if (!receipt) continue;
-      is_cut_off_.reset();
+      inquiry_.reset();
       partition::layout_7::unpack_deferred(*receipt);
       co_return std::move(*receipt);
     }

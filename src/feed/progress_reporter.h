@@ -95,6 +95,15 @@ class ProgressReporter {
     std::optional<Timestamp> stated;
   };
 
+  // Whether other nodes still reach the clock. All writes that wait for the clock share one answer.
+  struct Inquiry {
+    explicit Inquiry(Runtime& runtime) : began_at(runtime.now()), answered(runtime) {}
+
+    Instant began_at;
+    std::optional<bool> is_cut_off;
+    Signal answered;
+  };
+
   bool named() const { return !feed().empty(); }
   // Whether a request had better leave its progress to the next periodic report.
   bool is_streaming() const;
@@ -112,6 +121,7 @@ class ProgressReporter {
   Task<Result<>> report_soon(Future<Result<>> heard, Duration patience);
   // For when the clock has not answered in time. Returns whether a write had better wait for a detour to it.
   Task<bool> expects_detour();
+  Task<> inquire(std::shared_ptr<Inquiry> inquiry, partition::TablePtr table);
   Task<> keep_reporting();
   // Fills in what a report says of the requests that are under way.
   void describe_requests(partition::FeedReport& report);
@@ -147,10 +157,7 @@ class ProgressReporter {
   Instant steady_since_;
   std::optional<Instant> opened_at_;
   bool clock_reachable_ = true;
-  // Both are of the clock's present silence: whether other nodes still reach it, and since when that is
-  // asked.
-  std::optional<Future<bool>> is_cut_off_;
-  Instant inquired_at_;
+  std::shared_ptr<Inquiry> inquiry_;  // Into the clock's present silence.
   // These two are from the last receipt.
   Timestamp watermark_ = kBeginningOfTime;
   std::set<uint64_t> deferred_;

@@ -390,6 +390,17 @@ TEST_F(AClockOnOtherNodes, NoneWaitsLongIfItHasNoMajority) {
   }
 }
 
+TEST_F(AClockOnOtherNodes, NorDoSeveralAtOnce) {
+  Client& on_a = world_.machine("a:1").emplace<Client>(*routers_["a:1"]);
+  for (const Address& node : table_->clock) world_.isolate(node);
+  const auto save = [&](size_t meter) -> Task<> {
+    Request request = on_a.begin(table_, "");
+    const Batch records = batch_of(*table_, {{static_cast<int64_t>(meter), 20}});
+    EXPECT_THAT(co_await request.write(records, 8s), ElementsAre(kSaved));
+  };
+  world_.run(for_each_index(routers_["a:1"]->runtime(), 3, 3, save), 2s);
+}
+
 TEST_F(FeedTest, ALongRestIsNoOutage) {
   auto table = std::make_shared<partition::TableDef>(*table_);
   table->options.retention.reset();
