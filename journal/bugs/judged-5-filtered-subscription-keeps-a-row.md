@@ -6,3 +6,5 @@
 - **What else was weighed.** Refusing every inner join would have ended a documented feature. Adding the notice to every such message needs no second run, but would put a NULL row after each final of `emit => 'all'`. Sending every empty final, as HTTP does, would end `WHERE kw > 100 LIMIT 1` at the first quiet window.
 - **Cost.** A join's small side is read again for each restated window, and for each final that had revisions.
 - **Test.** `views/test_sql_subscription_filters.py`.
+
+The first fix stopped at any `LIMIT`, `OFFSET` or `DISTINCT`, so a condition behind one still hid such a row. `LIMIT ALL` and `OFFSET 0` are now ignored, and a condition on an aggregate behind `DISTINCT` or another `OFFSET` is refused. Behind a `LIMIT` that ends, the rows are a table, as the manual has always said.

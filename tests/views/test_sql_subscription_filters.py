@@ -67,6 +67,7 @@ def follow(meters: Meters, emit: str, query: str) -> Iterator[Copy]:
                 "SELECT {columns} FROM (TABLE s) t WHERE twice > 200 AND window_status <> 'provisional'"),
     ("changes", "SELECT {columns} FROM {source} WHERE kw > (SELECT count(*) + 100 FROM {table})"),
     ("changes", "SELECT {columns} FROM {source} JOIN {limits} USING (meter) WHERE kw > 100"),
+    ("changes", "SELECT * FROM (SELECT {columns} FROM {source} LIMIT ALL OFFSET 0) s WHERE kw > 100"),
     ("final", "SELECT {columns} FROM {source} JOIN {limits} USING (meter) WHERE kw > most"),
     ("final", "SELECT {columns} FROM {source} WHERE kw > (SELECT min(most) FROM {limits})")])
 def test_a_row_that_stops_passing_leaves_the_copy(meters: Meters, emit: str, query: str) -> None:
@@ -108,6 +109,16 @@ def test_a_condition_that_could_hide_such_a_row_is_refused(meters: Meters, emit:
         with (pytest.raises(psycopg.errors.FeatureNotSupported, match="stops passing"),
               follow(meters, emit, "SELECT {columns} FROM {source} " + condition)):
             pass
+
+
+@pytest.mark.parametrize("rows", ["SELECT DISTINCT {columns} FROM {source}",
+                                  "SELECT {columns} FROM {source} OFFSET 1"])
+def test_behind_distinct_or_offset_a_condition_can_only_be_on_the_keys(meters: Meters, rows: str) -> None:
+    with (pytest.raises(psycopg.errors.FeatureNotSupported, match="stops passing"),
+          follow(meters, "changes", f"SELECT * FROM ({rows}) s WHERE kw > 100")):
+        pass
+    with follow(meters, "changes", f"SELECT * FROM ({rows}) s WHERE meter = 2") as copy:
+        assert copy.fetch()[2] == 300
 
 
 def test_a_window_fails_by_its_condition_and_a_join_does_not_hide_that(meters: Meters) -> None:

@@ -26,6 +26,13 @@ bool reads_reference_table(Plan& plan) {
   return reads;
 }
 
+// As LIMIT ALL and OFFSET 0 do.
+bool keeps_all_rows(const Op& op) {
+  const auto* limit = std::get_if<Limit>(&op);
+  return limit != nullptr && !limit->ends() &&
+         (limit->offset.is_null() || (limit->offset.is_constant() && limit->offset.as<int64_t>() == 0));
+}
+
 class Conditions {
  public:
   Conditions(Plan& plan, SubscriptionSource& source)
@@ -54,6 +61,11 @@ class Conditions {
       columns_ = std::move(made);
       return;
     }
+    // Which rows these keep depends on those before, so no later condition may be tested ahead of them.
+    if (std::holds_alternative<Limit>(op) || std::holds_alternative<Distinct>(op)) {
+      for (Origin& column : columns_) column.value.reset();
+      return;
+    }
     bool drops_rows = !std::holds_alternative<Lookup>(op);
     if (auto* filter = std::get_if<Filter>(&op)) {
       drops_rows = take_terms(filter->condition);
@@ -69,7 +81,8 @@ class Conditions {
       throw Error(
           sqlstate::kUnsupported,
           "subscribe() could not tell of a row that stops passing this condition, which combines the view's "
-          "aggregates with other values; use emit => 'final', or put the condition in a view");
+          "aggregates with other values, or tests them behind DISTINCT or OFFSET; use emit => 'final', or "
+          "put the condition in a view");
     }
     source_.drops_rows |= drops_rows;
     columns_.resize(width, {.varies = is_varying});
@@ -172,9 +185,10 @@ void filter_subscription(Plan& plan) {
   SubscriptionSource& source = *SubscriptionSource::of(plan);
   Conditions conditions(plan, source);
   std::vector<Type> types = types_of(plan.source_columns);
+  std::erase_if(plan.ops, keeps_all_rows);
   for (Op& op : plan.ops) {
     // From there on, its rows are like any table's.
-    if (std::holds_alternative<Limit>(op) || std::holds_alternative<Distinct>(op)) break;
+    if (std::holds_alternative<Limit>(op) && std::get<Limit>(op).ends()) break;
     types = types_after(op, std::move(types));
     conditions.take_from(op, types.size());
   }
