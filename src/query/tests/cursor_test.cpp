@@ -91,14 +91,24 @@ TEST_F(CursorTest, AlsoWhenTheLastRowHasManyMatches) {
 }
 
 TEST_F(CursorTest, AFilterSeesTheCursorAsTheJoinLeavesIt) {
-  EXPECT_THAT(subscribed("s, generate_series(1, 3) rate WHERE meter < 0 OR cursor IS NOT NULL", 1),
+  EXPECT_THAT(subscribed("s, generate_series(1, 3) rate WHERE rate < 0 OR cursor IS NOT NULL", 1),
               ElementsAre(EndsWith("| 3 | t")));
 }
 
 TEST_F(CursorTest, TheOtherTermsOfThatFilterStillJoin) {
   EXPECT_THAT(
-      subscribed("s, generate_series(1, 9) rate WHERE (meter < 4 OR cursor IS NOT NULL) AND rate = meter", 4),
+      subscribed("s, generate_series(1, 9) rate WHERE (rate < 4 OR cursor IS NOT NULL) AND rate = meter", 4),
       ElementsAre(EndsWith("f"), EndsWith("f"), EndsWith("f"), EndsWith("t")));
+}
+
+TEST_F(CursorTest, AFilterOnTheViewAloneLeavesItOnTheLastRowThatPasses) {
+  EXPECT_THAT(subscribed("s LEFT JOIN tariffs ON id = meter WHERE meter < 3 OR cursor IS NOT NULL", 2),
+              ElementsAre("1 | 10 | f", "2 | NULL | t"));
+}
+
+TEST_F(CursorTest, OrOnARowOfNulls) {
+  EXPECT_THAT(subscribed("s LEFT JOIN tariffs ON id = meter WHERE meter < 0 OR cursor IS NOT NULL", 1),
+              ElementsAre("NULL | NULL | t"));
 }
 
 TEST_F(CursorTest, ACursorThatAJoinCouldNotFindIsRefused) {

@@ -120,7 +120,8 @@ TEST_F(RightsTest, AReaderOwnsTheViewsThatTheyCreate) {
 
 TEST_F(RightsTest, OnlyItsOwnerReplacesAViewWhichKeepsItsGrants) {
   const std::string replace =
-      "CREATE OR REPLACE MATERIALIZED VIEW t_v AS SELECT window_end FROM TUMBLE(t, ts, '2 s') GROUP BY 1";
+      "CREATE OR REPLACE MATERIALIZED VIEW t_v AS SELECT window_end, count(*) FROM TUMBLE(t, ts, '1 s') "
+      "GROUP BY 1";
   run({"GRANT SELECT ON t_v TO ann", replace});
   EXPECT_EQ(as_ann("TABLE t_v"), "ok");
   run({"GRANT SELECT ON t TO ann"});

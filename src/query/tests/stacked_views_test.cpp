@@ -52,7 +52,8 @@ TEST_F(StackedViews, WindowsMustNest) {
       {"TUMBLE(hourly, window_start, '1 day', closed => 'right')", "0A000"},
       {"TUMBLE(hourly, window_start, '1 day') WHERE window_status = 'final'", "0A000"},
       {"hourly", "0A000"}};
-  for (const auto& [windows, code] : codes) EXPECT_EQ(code_of(create("v", windows)), code) << windows;
+  for (int number = 0; const auto& [windows, code] : codes)
+    EXPECT_EQ(code_of(create(fmt::format("v{}", ++number), windows)), code) << windows;
 }
 
 TEST_F(StackedViews, DaysFollowTheirZoneAndInheritTheirClosedSide) {
@@ -87,7 +88,7 @@ TEST_F(StackedViews, ASourceStaysAsItIsWhileAViewIsOnIt) {
   run({create("daily", "TUMBLE(hourly, window_start, '1 day')"),
        create("monthly WITH (retention = 'forever')", "TUMBLE(daily, window_start, '1 month')"),
        create("hourly", "TUMBLE(t, ts, '1 hour')")});
-  EXPECT_EQ(code_of(create("hourly", "TUMBLE(t, ts, '7 hours')")), "2BP01");
+  EXPECT_EQ(code_of(create("hourly", "TUMBLE(t, ts, '1 hour') WHERE kw > 1")), "2BP01");
   EXPECT_EQ(code_of("DROP MATERIALIZED VIEW hourly"), "2BP01");
   run({"ALTER MATERIALIZED VIEW hourly SET (retention = 'forever')",
        "ALTER MATERIALIZED VIEW hourly RENAME TO h"});
@@ -122,7 +123,7 @@ TEST_F(StackedViews, ATransactionCanCreateAndReadAStack) {
 
 TEST_F(StackedViews, AViewIsNotCommittedOnASourceThatWasReplacedMeanwhile) {
   run({"BEGIN", create("daily", "TUMBLE(hourly, window_start, '1 day')")});
-  run(cluster[1].session, {create("hourly", "TUMBLE(t, ts, '7 hours')")});
+  run(cluster[1].session, {create("hourly", "TUMBLE(t, ts, '1 hour') WHERE kw > 1")});
   EXPECT_EQ(code_of("COMMIT"), "40001");
 }
 
