@@ -81,12 +81,39 @@ def test_whoever_has_windows_with_the_edges_of_an_older_release_is_stopped(
     alarms.close_window(120, {1: 10})
     with subscribe(alarms.node, view=alarms.view, emit="final", after=of_new_windows) as messages:
         next_with(messages, window_end=at(120))
-    refusal = alarms.node.http(f"/v1/subscribe?view={alarms.view}&after={of_old_windows}")
-    assert refusal.json()["error"]["code"] == "72000"
+    with (pytest.raises(AssertionError, match='"code":"72000"'),
+          subscribe(alarms.node, view=alarms.view, after=of_old_windows)):
+        pass
     eventually(lambda: states() == {"stopped"})
     for name, in alarms.node.sql("SELECT publication FROM millrace.publications"):
         alarms.node.sql(f"ALTER PUBLICATION {name} SET (from = '{at(60)}')")
     eventually(lambda: (at(120), 1) in copy_at(destinations.receiver).keys() & destinations.in_topic().keys())
+
+
+@pytest.mark.slow
+def test_one_that_has_exchanged_all_its_old_windows_goes_on(make_cluster: Callable[..., Cluster],
+                                                            destinations: Destinations) -> None:
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        node.program = PREVIOUS
+    cluster.form()
+    alarms = Alarms(cluster[0])
+
+    def close_window(end: int) -> None:
+        alarms.close_window(end, {1: 10})
+        eventually(lambda: (at(end), 1) in (copy := copy_at(destinations.receiver)) and copy == alarms.rows())
+
+    alarms.publish(destinations.webhook)
+    for end in 10, 20, 30:
+        close_window(end)
+    replace(alarms, 30)
+    alarms.node.sql(f"UPDATE {alarms.table} SET kw = 11")
+    close_window(60)
+    close_window(90)   # The cursor is saved before each batch.
+    for node in cluster.nodes:
+        node.program = PROGRAM
+    cluster.restart()
+    close_window(120)
 
 
 @pytest.mark.slow

@@ -135,8 +135,7 @@ Task<> ViewSubscription::start() {
 void ViewSubscription::check_edges(const Cursor& cursor, const partition::ClockState& marks) const {
   const Timestamp through =
       has_had_other_edges(*view_->def, cursor.replacement) ? cursor.through : cursor.old_edges_through;
-  if (through <= std::max(began_after_, kUsableTime.begin) || sender_.options().copies_from == kEndOfTime)
-    return;
+  if (through <= std::max(began_after_, kUsableTime.begin) || through < sender_.options().copies_from) return;
   Timestamp shown_from = input_cutoff(context_, *view_, marks);
   if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id())) {
     const Timestamp cutoff = context_.partitions.clock(rollup->saved_in)->reading().marks.cutoff;
