@@ -23,4 +23,4 @@ That table would need erasure, retention, recovery and room as a roll-up does, a
 
 ## The fix in 0.6
 
-The header is gone. A publication has [one of two modes](../publication-modes.md), and stops where it could not give a tombstone. The tests are in `publications/test_modes.py`.
+The header is gone. A publication has [one of two modes](../publication-modes.md), and stops where it could not give a tombstone. The tests are in `publications/test_modes.py` and `publications/test_from_the_last_release.py`.

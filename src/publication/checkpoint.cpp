@@ -1,11 +1,25 @@
 #include "publication/checkpoint.h"
 
+#include "base/finalized.h"
+
 namespace millrace::publication {
 namespace {
 
 Position position_of(const partition::PublicationMark& mark) {
   const std::string& stored = mark.progress.position;
-  return stored.empty() ? Position() : from_stored<Position>(Bytes::copy_of(stored));
+  if (stored.empty()) return {};
+  Reader in = stored_reader(Bytes::copy_of(stored));
+  auto position = decode<Position>(in);
+  if (in.remaining() > 0) position.topic = decode<TopicMark>(in);
+  return position;
+}
+
+// Layout 7 has no field for the topic's mark, so that follows the position, where 0.5.1 does not look.
+std::string stored_form(const Position& position) {
+  const bool mark_follows = !is_finalized() && !position.topic.topic.empty();
+  std::string stored(to_stored(position).view());
+  if (mark_follows) stored += to_bytes(position.topic).view();
+  return stored;
 }
 
 }  // namespace
@@ -21,12 +35,11 @@ void Checkpoint::release(Timestamp needed_from, uint32_t restated) {
   progress_.restated = restated;
 }
 
-// It compares what would be stored, since an older layout leaves some fields out.
-bool Checkpoint::is_saved() const { return to_stored(position_).view() == mark_.progress.position; }
+bool Checkpoint::is_saved() const { return stored_form(position_) == mark_.progress.position; }
 
 Task<> Checkpoint::save() {
   ++progress_.number;
-  progress_.position = to_stored(position_).view();
+  progress_.position = stored_form(position_);
   mark_ = co_await partition::note_published(router_, table_, publication_, progress_);
 }
 

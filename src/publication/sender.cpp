@@ -7,10 +7,12 @@
 #include "publication/sequence.h"
 #include "publication/topic_sink.h"
 #include "publication/webhook_sink.h"
+#include "window/definition/changed_windows.h"
 #include "window/definition/cursor.h"
 #include "window/definition/demands.h"
 #include "window/definition/end_set.h"
 #include "window/definition/marks.h"
+#include "window/definition/view.h"
 
 namespace millrace::publication {
 namespace {
@@ -46,11 +48,13 @@ class Sender::Attempt {
     co_await checkpoint_.claim();
     sender_.status_.claim = checkpoint_.mark().progress.claim;
     cursor_ = first_cursor(state->cluster);
-    co_await allow_for_loss();
+    const partition::ClockState marks =
+        (co_await partition::read_clock(surroundings_.router, sender_.table_)).marks;
+    co_await allow_for_loss(marks.restatements);
     cleared_through_ = cursor_.restated;
     note_delivered();
 
-    sink_ = make_sink(fmt::format("millrace-{:016x}-{}", state->cluster, def_.id));
+    sink_ = make_sink(fmt::format("millrace-{:016x}-{}", state->cluster, def_.id), marks.seal());
     in_doubt_ = co_await sink_->open(through());
     if (goes_to_kafka(def_)) sender_.status_.mode = checkpoint_.position().topic.is_log ? "append" : "upsert";
     // These cannot be computed again, so they stay as they are.
@@ -98,10 +102,8 @@ class Sender::Attempt {
 
   // A loss of the table's clock takes the cursor back, perhaps to windows that were sent and have since
   // expired. Retention passes a window within the publication's hold only once that has been sent.
-  Task<> allow_for_loss() {
+  Task<> allow_for_loss(const partition::RestatementLog& log) {
     partition::ClockFollower& clock = *sender_.clock_;
-    const partition::RestatementLog log =
-        (co_await partition::read_clock(surroundings_.router, sender_.table_)).marks.restatements;
     if (std::ranges::none_of(log.losses_after(cursor_.restated), &partition::Loss::is_precaution)) co_return;
     co_await hear_through(log.losses.back().number);
     const Timestamp now = co_await latest_time();
@@ -131,7 +133,7 @@ class Sender::Attempt {
     return surroundings_.router.table(sender_.table_)->options.retention;
   }
 
-  std::unique_ptr<Sink> make_sink(const std::string& id) {
+  std::unique_ptr<Sink> make_sink(const std::string& id, Timestamp seal) {
     Sink::Observer& observer = sender_;
     if (!goes_to_kafka(def_)) {
       const auto advance = [this] {
@@ -150,17 +152,57 @@ class Sender::Attempt {
         runtime_,
         surroundings_.connectors.open_topic(
             {connection_of(def_, surroundings_.vault), def_.options.at(kTopic), id, room}),
-        TopicSink::Options{.id = id,
-                           .topic = def_.options.at(kTopic),
-                           .mode = mode_of(def_),
-                           .has_sent = checkpoint_.position().first_end != kEndOfTime || may_be_behind,
-                           .may_be_behind = may_be_behind,
-                           .room = {room, surroundings_.windows.spill_space()}},
+        TopicSink::Options{
+            .id = id,
+            .topic = def_.options.at(kTopic),
+            .mode = mode_of(def_),
+            .has_sent = checkpoint_.position().first_end != kEndOfTime || may_be_behind,
+            .may_be_behind = may_be_behind,
+            .room = {room, surroundings_.windows.spill_space()},
+            .closed_through = format_->shown(window::closed_through(format_->windows(), seal))},
         TopicSink::Progress{
             checkpoint_.position().topic,
             [this] { return format_->shown(Cursor::parse(checkpoint_.position().cursor).through); },
-            [this] { return checkpoint_.save(); }},
+            [this] { return checkpoint_.save(); }, [this](TimeRange ends) { return vouch_for(ends); }},
         observer);
+  }
+
+  // The windows that may have lost rows since the cursor, by the changes through that restatement.
+  window::EndSet reduced_ends(uint32_t restated) {
+    if (!view_ || view_->def != format_->view())
+      view_ = window::compile(format_->view(), *surroundings_.router.table(sender_.table_));
+    const window::ChangedWindows changed =
+        window::changed_windows(*surroundings_.catalog.state(), *view_, sender_.clock_->reading().marks,
+                                {cursor_.restated, restated}, window::Copy::kSent);
+    window::EndSet ends;
+    if (changed.has_new_meaning || changed.reopened_after || cursor_.replacement != view_->def->replacement)
+      ends.add({});
+    ends.add({.end = format_->shown(cursor_.former_rows_through) + 1us});
+    // A new record too can make a group fail HAVING, or push another out of the top.
+    const bool selects_groups = view_->plan.having || view_->plan.top;
+    for (const window::ChangedWindows::Stretch& stretch : changed.stretches) {
+      if (stretch.may_remove_rows || selects_groups)
+        ends.add({format_->shown(stretch.ends.begin), format_->shown(stretch.ends.end)});
+    }
+    return ends;
+  }
+
+  bool vouch_for(TimeRange ends) {
+    if (reduced_ends(UINT32_MAX).overlaps(ends)) return false;
+    vouched_for_.add(ends);
+    return true;
+  }
+
+  // A window may have come with a change that had no number yet, and then does not come again for it.
+  Task<> move_cursor(Cursor next) {
+    if (!vouched_for_.empty() &&
+        (next.restated > cursor_.restated || next.replacement != cursor_.replacement)) {
+      co_await hear_through(next.restated);
+      const window::EndSet reduced = reduced_ends(next.restated);
+      if (std::ranges::any_of(vouched_for_.ranges(), [&](TimeRange ends) { return reduced.overlaps(ends); }))
+        throw Error(sqlstate::kUnavailable, "a window has changed whose messages Kafka may have deleted");
+    }
+    cursor_ = next;
   }
 
   Timestamp through() const { return format_->shown(cursor_.through); }
@@ -194,7 +236,7 @@ class Sender::Attempt {
       co_await clear(window::intersection(event->window, {checkpoint_.position().first_end, last_end_ + 1us}),
                      *event);
     if (event->cursor.empty()) co_return;
-    cursor_ = Cursor::parse(event->cursor);
+    co_await move_cursor(Cursor::parse(event->cursor));
     if (in_doubt_.empty()) co_return;
     if (event->type == Event::Type::kWindow) in_doubt_.erase(event->window.end);
     // The cursor passes an empty window without a message, but that may have had rows when it was last sent.
@@ -317,6 +359,8 @@ class Sender::Attempt {
   Checkpoint checkpoint_;
   Signal committed_;
   std::shared_ptr<const ViewFormat> format_;
+  window::SharedView view_;  // Compiled only once it is needed.
+  window::EndSet vouched_for_;
   std::unique_ptr<Sink> sink_;
   std::unique_ptr<window::Subscription> subscription_;
   Cursor cursor_;                 // The sink has been given all that came before it.

@@ -1,9 +1,47 @@
 #include "publication/topic_mark.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
+#include "window/definition/end_set.h"
+
 namespace millrace::publication {
+namespace {
+
+constexpr size_t kLandmarksMax = 8;
+
+// Call it before the partition's `last_end` moves on to `next_end`.
+void add_landmark(TopicMark::Partition& partition, TopicReader::Offsets before, Timestamp next_end) {
+  std::vector<TopicMark::Landmark>& landmarks = partition.landmarks;
+  if (window::kUsableTime.contains(partition.last_end) && partition.last_end < next_end)
+    landmarks.push_back({before.end, partition.last_end});
+  std::erase_if(landmarks, [&](const TopicMark::Landmark& each) { return each.offset < before.first; });
+  if (landmarks.size() <= kLandmarksMax) return;
+  const auto pause_after = [&](size_t i) {
+    return (i + 1 < landmarks.size() ? landmarks[i + 1].last_end : next_end) - landmarks[i].last_end;
+  };
+  const size_t least = std::ranges::min(std::views::iota(size_t{0}, landmarks.size()), {}, pause_after);
+  landmarks.erase(landmarks.begin() + static_cast<ptrdiff_t>(least));
+}
+
+// Returns whether the partition has new messages. The arguments are those of note_written().
+bool note_growth(TopicMark::Partition& partition, TopicReader::Offsets now, Timestamp written_through,
+                 Timestamp through) {
+  const int64_t first_written = partition.end + (partition.awaits_marker ? 1 : 0);
+  if (partition.last_end <= through) partition.in_doubt_from = first_written;
+  if (now.end <= first_written) return false;
+  add_landmark(partition, {now.first, first_written}, written_through);
+  partition.last_end = written_through;
+  return true;
+}
+
+}  // namespace
+
+Timestamp TopicMark::Partition::last_end_before(int64_t offset) const {
+  const auto landmark = std::ranges::lower_bound(landmarks, offset, {}, &Landmark::offset);
+  return landmark == landmarks.end() ? last_end : landmark->last_end;
+}
 
 TopicMark TopicMark::of_unused(std::string topic, bool is_log, Offsets now) {
   TopicMark mark{std::move(topic), is_log};
@@ -15,8 +53,7 @@ TopicMark TopicMark::of_unused(std::string topic, bool is_log, Offsets now) {
 TopicMark TopicMark::of_used(std::string topic, bool is_log, Offsets now, Timestamp last_end) {
   TopicMark mark = of_unused(std::move(topic), is_log, now);
   mark.last_end = last_end;
-  for (size_t i = 0; i < mark.partitions.size(); ++i)
-    mark.partitions[i] = {.end = now[i].end, .in_doubt_from = now[i].first, .last_end = last_end};
+  for (Partition& partition : mark.partitions) partition = {.end = partition.end, .last_end = last_end};
   return mark;
 }
 
@@ -51,15 +88,19 @@ void TopicMark::note_ends(Offsets now) {
   }
 }
 
+void TopicMark::note_unmarked(Offsets now, Timestamp written_through, Timestamp through) {
+  written_through = std::max(written_through, last_end);
+  for (size_t i = 0; i < std::min(partitions.size(), now.size()); ++i) {
+    if (note_growth(partitions[i], now[i], written_through, through)) last_end = written_through;
+  }
+  note_ends(now);
+}
+
 void TopicMark::note_written(Offsets now, Timestamp written_through, Timestamp through) {
   for (size_t i = 0; i < std::min(partitions.size(), now.size()); ++i) {
-    Partition& partition = partitions[i];
-    const int64_t first_written = partition.end + (partition.awaits_marker ? 1 : 0);
-    if (partition.last_end <= through) partition.in_doubt_from = first_written;
-    if (now[i].end <= first_written) continue;
-    partition.end = now[i].end;
-    partition.awaits_marker = true;
-    partition.last_end = written_through;
+    if (!note_growth(partitions[i], now[i], written_through, through)) continue;
+    partitions[i].end = now[i].end;
+    partitions[i].awaits_marker = true;
   }
   last_end = written_through;
 }

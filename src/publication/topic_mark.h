@@ -13,13 +13,26 @@ namespace millrace::publication {
 struct TopicMark {
   using Offsets = std::span<const TopicReader::Offsets>;
 
+  // The messages before `offset` are of windows that end by `last_end`.
+  struct Landmark {
+    int64_t offset = 0;
+    Timestamp last_end;
+
+    bool operator==(const Landmark&) const = default;
+  };
+
   struct Partition {
+    // No message before this offset is of a later window.
+    Timestamp last_end_before(int64_t offset) const;
+
     int64_t begin = 0;  // No message of the publication lies before this.
     int64_t end = 0;
     bool awaits_marker = false;  // The end of the last transaction takes one more offset.
     // The messages of the windows that the saved cursor has not passed lie from here on.
     int64_t in_doubt_from = 0;
     Timestamp last_end = kBeginningOfTime;  // It has had no message of a later window.
+    // Oldest first. They lie before its longest pauses, where the next message tells little of a deleted one.
+    std::vector<Landmark> landmarks;
 
     bool operator==(const Partition&) const = default;
   };
@@ -38,6 +51,9 @@ struct TopicMark {
 
   // No transaction is open.
   void note_ends(Offsets now);
+  // Likewise, if a sender that keeps no mark may have written since, of windows that end by
+  // `written_through`.
+  void note_unmarked(Offsets now, Timestamp written_through, Timestamp through);
   // A transaction is about to commit, whose windows end by `written_through`. `through` is the cursor's.
   void note_written(Offsets now, Timestamp written_through, Timestamp through);
 

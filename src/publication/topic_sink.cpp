@@ -125,7 +125,11 @@ Task<std::set<Timestamp>> TopicSink::open(Timestamp through) {
   const Offsets offsets = co_await topic_->offsets();
   co_await choose_mode(offsets, through);
   co_await check_topic(offsets, 0);
-  mark_.note_ends(offsets);
+  if (options_.mode == Mode::kUnstated) {
+    mark_.note_unmarked(offsets, options_.closed_through, through);  // As a sender of 0.5.1 may have.
+  } else {
+    mark_.note_ends(offsets);
+  }
   last_end_ = std::max(through, mark_.last_end);
   std::set<Timestamp> later;
   if (!options_.has_sent) co_return later;
@@ -148,7 +152,8 @@ Task<> TopicSink::choose_mode(const Offsets& offsets, Timestamp through) {
     const bool is_old = options_.has_sent && !options_.may_be_behind;
     bool is_log = options_.mode == Mode::kAppend && !is_old;
     if (options_.mode == Mode::kByTopic) is_log = co_await topic_->cleanup_policy() != kCompacted;
-    mark_ = options_.has_sent ? TopicMark::of_used(options_.topic, is_log, offsets, through)
+    const Timestamp last_end = is_old ? std::max(through, options_.closed_through) : through;
+    mark_ = options_.has_sent ? TopicMark::of_used(options_.topic, is_log, offsets, last_end)
                               : TopicMark::of_unused(options_.topic, is_log, offsets);
   } else if (mark_.topic != options_.topic) {
     mark_ = TopicMark::of_unused(options_.topic, mark_.is_log, offsets);
@@ -313,13 +318,14 @@ void TopicSink::disown(Known& known, TimeRange ends, const window::ViewPtr& view
   ends = known.partial_in(window::intersection(ends, {.begin = window::kUsableTime.begin}));
   if (window::is_empty(ends)) return;
   if (!mark_.is_log) {
-    throw Error(
-        kWouldSkip,
-        "Kafka has deleted messages of the windows {}, so rows that leave them can get no tombstones, "
-        "unless the publication is given mode = 'append'",
-        window::kUsableTime.contains(known.lost_through)
-            ? "through " + format::to_rfc3339(micros(known.lost_through))
-            : "that were sent");
+    if (!options_.may_be_behind && progress_.vouch_for(ends)) return known.cleared.add(ends);
+    throw Error(kWouldSkip,
+                "Kafka has deleted messages, perhaps of any window {}, so rows that leave those can get no "
+                "tombstones, "
+                "unless the publication is given mode = 'append'",
+                window::kUsableTime.contains(known.lost_through)
+                    ? "through " + format::to_rfc3339(micros(known.lost_through))
+                    : "that was sent");
   }
   MessageRun run{headers_of({.view = view, .restatement = restatement, .status = window::Status::kRestated}),
                  {clearing(ends)},
@@ -348,6 +354,10 @@ Task<> TopicSink::commit() {
   }
   if (uncommitted_ > 0) {
     mark_.note_written(offsets, last_end_, progress_.through());
+    // It stops at any cut, so it need not tell which windows that has reached.
+    if (needs_compaction()) {
+      for (TopicMark::Partition& partition : mark_.partitions) partition.landmarks.clear();
+    }
     co_await progress_.save();
     co_await topic_->commit();
     observer_.note_answer(std::exchange(uncommitted_, 0));
@@ -412,7 +422,8 @@ Task<TopicSink::Known> TopicSink::read_back(TimeRange ends, std::set<Timestamp>*
       if (cleared.empty()) index_.note(partition, stretch, seen);
       if (found != nullptr) found->insert(seen.lower_bound(ends.begin), seen.lower_bound(ends.end));
     }
-    const Timestamp last_end = options_.may_be_behind ? kEndOfTime : marks[partition].last_end;
+    const Timestamp last_end =
+        options_.may_be_behind ? kEndOfTime : marks[partition].last_end_before(partitions[partition].first);
     known.lost_through = std::max(known.lost_through, std::min(lost_through.value_or(last_end), last_end));
   }
   co_await offload(runtime_, Priority::kRevision, [sent] { sent->end_recall(); });

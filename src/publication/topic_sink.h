@@ -13,7 +13,7 @@ namespace millrace::publication {
 // The topic itself is the record of what has been sent. Each change of a window is compared with it, from
 // memory or by reading it back. So a sender may start from a cursor that is behind the topic.
 // If a window comes whole and Kafka has deleted some of its messages, nobody knows which keys have left. A
-// log then says to clear the window, and any other publication stops.
+// log then says to clear the window, and any other publication stops, unless no row can have left.
 class TopicSink final : public Sink {
  public:
   struct Options {
@@ -23,6 +23,7 @@ class TopicSink final : public Sink {
     bool has_sent;       // Whether any sender may have written to the topic.
     bool may_be_behind;  // Whether a loss may have taken the position back.
     Room room;
+    Timestamp closed_through = kBeginningOfTime;  // No earlier sender has had a later window.
   };
 
   // The publication's position.
@@ -30,6 +31,9 @@ class TopicSink final : public Sink {
     TopicMark& mark;
     std::function<Timestamp()> through;  // Of the cursor that would be saved now.
     std::function<Task<>()> save;
+    // Whether these windows still have a row for each key that was sent. If a change that it has yet to hear
+    // of proves that wrong, the cursor does not pass that change.
+    std::function<bool(TimeRange ends)> vouch_for;
   };
 
   TopicSink(Runtime& runtime, std::unique_ptr<Topic> topic, Options options, Progress progress,
@@ -54,7 +58,7 @@ class TopicSink final : public Sink {
     std::shared_ptr<SentRows> rows;
     TimeRange ends{kEndOfTime, kEndOfTime};     // Theirs, for the event loop to read.
     Timestamp lost_through = kBeginningOfTime;  // Kafka may have deleted messages of those that end by this.
-    window::EndSet cleared;                     // Of these, it has all since they were last cleared.
+    window::EndSet cleared;  // Of these, it has all since they were cleared or vouched for.
   };
 
   bool needs_compaction() const { return !mark_.is_log && options_.mode != Mode::kUnstated; }

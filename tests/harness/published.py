@@ -75,6 +75,19 @@ class Alarms(Meters):
     def alter(self, options: str) -> None:
         self.node.sql(f"ALTER PUBLICATION {self.table} SET ({options})")
 
+    def disable(self) -> None:
+        self.alter("enabled = false")
+        eventually(lambda: self.status("state") == "disabled")
+
+    def await_stop(self, cause: str) -> None:
+        eventually(lambda: self.status(f"state = 'stopped' AND error LIKE '%{cause}%'"))
+
+    def delete_unseen(self, cluster: Cluster, meter: int, seconds: int) -> None:
+        """Deletes a record and enables the publication. No merger can tell, so the window comes whole."""
+        self.node.sql(f"DELETE FROM {self.table} WHERE meter = {meter} AND ts = '{at(seconds)}'")
+        cluster.restart()
+        self.alter("enabled = true")
+
     def close_window(self, end: int, loads: dict[int, int]) -> None:
         self.save(*(reading(meter, end - 5, kw) for meter, kw in loads.items()), feed="f", progress=at(end))
 
@@ -120,6 +133,9 @@ class Destinations:
     def in_topic(self) -> Rows:
         """What a consumer has if it has missed nothing, and does as the manual says."""
         return copy_of(list(self.broker.delivered))
+
+    def await_copy(self, alarms: Alarms, count: int) -> None:
+        eventually(lambda: len(rows := self.in_topic()) == count and rows == alarms.rows())
 
     def await_rows(self, rows: Rows) -> None:
         try:

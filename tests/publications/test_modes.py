@@ -10,9 +10,8 @@ import psycopg
 import pytest
 
 from harness.changing_broker import PRODUCE, Request
-from harness.cluster import PROGRAM, Cluster, eventually
+from harness.cluster import Cluster, eventually
 from harness.meters import at, reading
-from harness.programs import PREVIOUS
 from harness.published import Alarms, Destinations, copy_of
 from harness.transactional_broker import TransactionalBroker
 
@@ -31,26 +30,6 @@ def changes(destinations: Destinations) -> list[tuple[str, str, int]]:
             else (value["op"], value["before"], 0) for value in values(destinations)]
 
 
-def await_copy(alarms: Alarms, destinations: Destinations, count: int) -> None:
-    eventually(lambda: len(rows := destinations.in_topic()) == count and rows == alarms.rows())
-
-
-def disable(alarms: Alarms) -> None:
-    alarms.alter("enabled = false")
-    eventually(lambda: alarms.status("state") == "disabled")
-
-
-def await_stop(alarms: Alarms, cause: str) -> None:
-    eventually(lambda: alarms.status(f"state = 'stopped' AND error LIKE '%{cause}%'"))
-
-
-def empty_a_window_unseen(cluster: Cluster, alarms: Alarms) -> None:
-    """Meter 1 leaves the first window, and no merger can tell, so that window comes whole."""
-    alarms.node.sql(f"DELETE FROM {alarms.table} WHERE meter = 1 AND ts = '{at(5)}'")
-    cluster.restart()
-    alarms.alter("enabled = true")
-
-
 @pytest.mark.parametrize("policy, stated, mode", [
     ("compact", "", "upsert"), ("delete", "", "append"), ("compact,delete", "", "append"),
     ("compact", ", mode = 'append'", "append")])
@@ -60,12 +39,12 @@ def test_the_mode_follows_the_topic_and_then_stays(shared_cluster: Cluster, dest
     destinations.broker.policies["t"] = policy
     alarms.publish(destinations.kafka + stated)
     alarms.close_window(10, {1: 10})
-    await_copy(alarms, destinations, 1)
-    disable(alarms)
+    destinations.await_copy(alarms, 1)
+    alarms.disable()
     destinations.broker.policies["t"] = "compact"
     alarms.alter("enabled = true")
     alarms.close_window(20, {1: 10})
-    await_copy(alarms, destinations, 2)
+    destinations.await_copy(alarms, 2)
     assert [("op" in value) for value in values(destinations)] == [mode == "append"] * 2
     eventually(lambda: alarms.status("mode") == mode)
     alarms.node.sql(f"DROP TABLE {alarms.table} CASCADE")
@@ -75,16 +54,16 @@ def test_a_log_says_what_each_message_does(cluster: Cluster, destinations: Desti
     alarms = Alarms(cluster[0])
     alarms.publish(f"{destinations.kafka}, mode = 'append'")
     alarms.close_window(10, {1: 10, 2: 10, 3: 1})
-    await_copy(alarms, destinations, 2)
+    destinations.await_copy(alarms, 2)
     key = {"window_start": at(0), "window_end": at(10), "meter": 1}
     assert values(destinations)[0] == {"op": "add", "key": key, "row": key | {"kw": 10}}
     for meter, kw, count in (2, 1, 2), (3, 10, 3), (2, -5, 2):
         alarms.save(reading(meter, 3 + kw / 10, kw))
-        await_copy(alarms, destinations, count)
-    disable(alarms)
+        destinations.await_copy(alarms, count)
+    alarms.disable()
     alarms.save(reading(3, 1, 1))
-    empty_a_window_unseen(cluster, alarms)
-    await_copy(alarms, destinations, 1)
+    alarms.delete_unseen(cluster, meter=1, seconds=5)
+    destinations.await_copy(alarms, 1)
     assert [(op, meter) for op, _, meter in changes(destinations)] == [
         ("add", 1), ("add", 2), ("replace", 2), ("add", 3), ("remove", 2), ("replace", 3), ("remove", 1)]
     assert values(destinations)[-1] == {"op": "remove", "key": key}
@@ -97,13 +76,13 @@ def test_a_log_goes_on_and_takes_back_a_row_whose_message_is_gone(
     destinations.broker.policies["t"] = "delete"
     alarms.publish(destinations.kafka)
     alarms.close_window(10, {1: 10, 2: 10})
-    await_copy(alarms, destinations, 2)
+    destinations.await_copy(alarms, 2)
     MISHAPS[mishap](destinations.broker)
     alarms.close_window(20, {1: 10})
-    await_copy(alarms, destinations, 3)
-    disable(alarms)
-    empty_a_window_unseen(cluster, alarms)
-    await_copy(alarms, destinations, 2)
+    destinations.await_copy(alarms, 3)
+    alarms.disable()
+    alarms.delete_unseen(cluster, meter=1, seconds=5)
+    destinations.await_copy(alarms, 2)
     assert {message.partition for message in destinations.broker.delivered} == {0}
     ops = [op for op, *_ in changes(destinations)]
     assert ops[3:] == (["remove"] if mishap == "given more partitions" else ["clear", "add"])
@@ -132,7 +111,7 @@ def test_a_log_has_a_final_once_though_its_sender_dies_after_the_commit(
     sender.kill()
     killed.set()
     alarms.close_window(30, {1: 10})
-    await_copy(alarms, destinations, 4)
+    destinations.await_copy(alarms, 4)
     ops = [op for op, *_ in changes(destinations)]
     assert ops == ["add"] * 3 + (["clear", "add", "add"] if is_cut else []) + ["add"]
 
@@ -143,17 +122,17 @@ def test_upsert_stops_for_good_and_says_why(shared_cluster: Cluster, destination
     alarms = Alarms(shared_cluster[0])
     alarms.publish(f"{destinations.kafka}, mode = 'upsert'")
     alarms.close_window(10, {1: 10})
-    await_copy(alarms, destinations, 1)
+    destinations.await_copy(alarms, 1)
     MISHAPS[mishap](destinations.broker)
     alarms.close_window(20, dict.fromkeys(range(20), 10))   # Enough to outgrow the old topic.
-    await_stop(alarms, mishap)
-    disable(alarms)
+    alarms.await_stop(mishap)
+    alarms.disable()
     alarms.alter("enabled = true")
-    await_stop(alarms, mishap)
+    alarms.await_stop(mishap)
     assert len(destinations.broker.delivered) == 1
 
     alarms.alter("mode = 'append'")
-    await_copy(alarms, destinations, 21)
+    destinations.await_copy(alarms, 21)
     with pytest.raises(psycopg.errors.InvalidParameterValue, match="only to 'append'"):
         alarms.alter("mode = 'upsert'")
     alarms.node.sql(f"DROP TABLE {alarms.table} CASCADE")
@@ -165,16 +144,16 @@ def test_upsert_waits_for_a_compacted_topic_and_watches_it_while_idle(shared_clu
     broker.policies["t"] = "compact,delete"
     alarms.publish(f"{destinations.kafka}, mode = 'upsert'")
     alarms.close_window(10, {1: 10})
-    await_stop(alarms, "cleanup.policy=compact,delete")
+    alarms.await_stop("cleanup.policy=compact,delete")
     assert not broker.written
     broker.policies["t"] = "compact"
-    await_copy(alarms, destinations, 1)
+    destinations.await_copy(alarms, 1)
     broker.cut("t")
-    await_stop(alarms, "has been cut")
+    alarms.await_stop("has been cut")
     broker.create_topic("u", 1)
     alarms.alter("topic = 'u'")
     alarms.close_window(20, {1: 10})
-    await_copy(alarms, destinations, 2)
+    destinations.await_copy(alarms, 2)
     alarms.node.sql(f"DROP TABLE {alarms.table} CASCADE")
 
 
@@ -183,7 +162,7 @@ def test_a_refused_message_is_not_taken_for_a_new_topic(shared_cluster: Cluster,
     alarms, broker = Alarms(shared_cluster[0]), destinations.broker
     alarms.publish(destinations.kafka)
     alarms.close_window(10, {1: 10})
-    await_copy(alarms, destinations, 1)
+    destinations.await_copy(alarms, 1)
     answer = broker.answers[PRODUCE]
 
     def refuse(request: Request) -> bytes:
@@ -198,40 +177,8 @@ def test_a_refused_message_is_not_taken_for_a_new_topic(shared_cluster: Cluster,
     alarms.close_window(20, {1: 10})
     eventually(lambda: alarms.status("state = 'failing' AND error LIKE '%too large%'"))
     broker.answers[PRODUCE] = answer
-    await_copy(alarms, destinations, 2)
+    destinations.await_copy(alarms, 2)
     alarms.node.sql(f"DROP TABLE {alarms.table} CASCADE")
-
-
-@pytest.mark.slow
-def test_one_from_the_last_release_keeps_its_form_until_it_needs_a_deleted_message(
-        make_cluster: Callable[..., Cluster], destinations: Destinations) -> None:
-    cluster, broker = make_cluster(), destinations.broker
-    for node in cluster.nodes:
-        node.program = PREVIOUS
-    cluster.form()
-    alarms = Alarms(cluster[0])
-    broker.policies["t"] = "delete"
-    alarms.publish(destinations.kafka)
-    alarms.close_window(10, {1: 10, 2: 10})
-    await_copy(alarms, destinations, 2)
-    for node in cluster.nodes:
-        node.program = PROGRAM
-    cluster.restart()
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="--finalize"):
-        alarms.alter("mode = 'append'")
-    alarms.close_window(20, {1: 10})
-    await_copy(alarms, destinations, 3)
-    cluster.run("upgrade", "--finalize", "--yes")
-    alarms.close_window(30, {1: 10})
-    await_copy(alarms, destinations, 4)
-    broker.cut("t", before=1)
-    disable(alarms)
-    empty_a_window_unseen(cluster, alarms)
-    await_stop(alarms, "Kafka has deleted messages")
-    assert len(broker.delivered) == 4 and not any("op" in value for value in values(destinations))
-
-    alarms.alter("mode = 'append'")
-    await_copy(alarms, destinations, 3)
 
 
 @pytest.mark.slow

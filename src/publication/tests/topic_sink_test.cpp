@@ -66,5 +66,18 @@ TEST(TopicMark, DoubtsAWindowOnlyIfItsOwnMessagesAreCut) {
   EXPECT_FALSE(mark.is_cut_after(timestamp(20), Offsets{{5, 5}, {2, 2}}));
 }
 
+TEST(TopicMark, RemembersWhereAPartitionsLongPausesLie) {
+  using Offsets = std::vector<TopicReader::Offsets>;
+  TopicMark mark = TopicMark::of_unused("t", false, Offsets{{0, 0}});
+  // Each transaction is a message and a marker. The fiftieth is the last before the pause.
+  for (int64_t i = 1; i <= 100; ++i)
+    mark.note_written(Offsets{{0, 2 * i - 1}}, timestamp(i <= 50 ? i : 1000 + i), kBeginningOfTime);
+  const TopicMark::Partition& partition = mark.partitions[0];
+  EXPECT_EQ(partition.last_end_before(100), timestamp(50));
+  EXPECT_GE(partition.last_end_before(101), timestamp(1051));
+  for (int64_t i = 1; i <= 50; ++i) EXPECT_GE(partition.last_end_before(2 * i - 1), timestamp(i));
+  EXPECT_LT(partition.landmarks.size(), 10);
+}
+
 }  // namespace
 }  // namespace millrace::publication
