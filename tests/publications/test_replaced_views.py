@@ -9,7 +9,7 @@ import pytest
 from harness.cluster import PROGRAM, Cluster, eventually
 from harness.meters import at, next_with, subscribe
 from harness.programs import PREVIOUS
-from harness.published import Alarms, Destinations, copy_at
+from harness.published import Alarms, Destinations, copy_at, copy_of
 
 
 def replace(alarms: Alarms, seconds: int, where: str = "true") -> None:
@@ -64,8 +64,15 @@ def test_whoever_has_windows_with_the_edges_of_an_older_release_is_stopped(
         with subscribe(alarms.node, view=alarms.view, emit="final", since=at(since)) as messages:
             return str(next_with(messages, window_end=at(end))["cursor"])
 
-    def states() -> set[str]:
-        return {state for state, in alarms.node.sql("SELECT state FROM millrace.publications")}
+    def stopped() -> set[str]:
+        query = "SELECT connector FROM millrace.publications WHERE state = 'stopped'"
+        return {connector for connector, in alarms.node.sql(query)}
+
+    def topic_has_the_view() -> bool:
+        """By whole keys, since an old and a new window can have the same end."""
+        latest = {message.key: message for message in list(destinations.broker.delivered)}
+        rows = [message for message in latest.values() if message.value]
+        return len(rows) == len(shown := alarms.rows()) and copy_of(rows) == shown
 
     publish_through(alarms, destinations, 60)
     of_old_windows = cursor_at(60, since=0)
@@ -84,7 +91,9 @@ def test_whoever_has_windows_with_the_edges_of_an_older_release_is_stopped(
     with (pytest.raises(AssertionError, match='"code":"72000"'),
           subscribe(alarms.node, view=alarms.view, after=of_old_windows)):
         pass
-    eventually(lambda: states() == {"stopped"})
+    eventually(lambda: "webhook" in stopped())
+    # For Kafka, 0.5.1 saves the cursor only once a second. All windows after that are sent anew.
+    eventually(lambda: "kafka" in stopped() or topic_has_the_view())
     for name, in alarms.node.sql("SELECT publication FROM millrace.publications"):
         alarms.node.sql(f"ALTER PUBLICATION {name} SET (from = '{at(60)}')")
     eventually(lambda: (at(120), 1) in copy_at(destinations.receiver).keys() & destinations.in_topic().keys())
