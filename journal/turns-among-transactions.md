@@ -30,6 +30,8 @@ Three nodes and 24 clients shared four cores of a busy machine, with 10 ms added
 | HTTP | 0.5.1 | 744, 801, 760 | 50 to 58 ms | 0.99 s |
 | | This | 622, 636, 621 | 92 to 109 ms | 0.86 s |
 
+Plain writes take no turns here. They are 5 to 20% slower than in 0.5.1 because a sender's last write is answered only once the clock has logged its end. Without that wait, two noisy runs gave 525 and 655 `INSERT`s and 804 and 739 posts a second, against 566, 476, 563 and 611 with it. The wait stays, since a crash just after the answer would otherwise put a name on whole finals for 30 s.
+
 Harder pools ran once, for 10 s. No final was short or had a name.
 
 | pool | finals | slowest | writes that waited out a failed turn |
