@@ -27,17 +27,20 @@ def test_a_new_subscriber_gets_no_key_that_was_erased_behind_the_watermark(share
 
 def test_a_revision_that_none_can_follow_is_withdrawn_after_an_erasure(
         make_cluster: Callable[..., Cluster]) -> None:
-    """The window grows too large to be revised, so its subscriber would keep the erased key."""
+    """The window grows too large to be revised, so its subscriber would keep the erased key.
+
+    That takes both many bytes of distinct text, and over a page of rows in each of its two shards.
+    """
     cluster = make_cluster(3, arguments=("--memory", "512MiB"))
     cluster.form()
     meters = Meters(cluster[0], view=False)
     meters.node.sql(f"""CREATE MATERIALIZED VIEW {meters.view} WITH (revise_every = '1 second') AS
-                        SELECT window_end, meter, repeat('x', 1000) || max(note) AS note
+                        SELECT window_end, meter, repeat(max(note), 20) AS note
                         FROM TUMBLE({meters.table}, ts, '1 minute') GROUP BY 1, 2""")
     meters.save(reading(1, 3, note="a"), feed="f", progress=at(3))
     with subscribe(meters.node, view=meters.view) as messages:
         assert next_with(messages, status="provisional")["rows"][0]["meter"] == 1
         meters.node.sql(f"""INSERT INTO {meters.table} (meter, ts, note)
-                            SELECT g, '{at(3)}', 'b' FROM generate_series(2, 60000) g""")
+                            SELECT g, '{at(3)}', md5(g::text) FROM generate_series(2, 50000) g""")
         meters.node.sql(f"""CALL erase('{meters.table}', '{{"meter": 1}}')""")
         assert next_with(messages, status="incomplete")["rows"] == []

@@ -15,9 +15,7 @@ namespace millrace::window {
 inline constexpr std::string_view kJustBefore = "just before";
 inline bool is_just_before(const expr::Expr& time) { return time.is_call(kJustBefore); }
 // The time of an AS_OF as it was written.
-inline const expr::Expr& as_written(const expr::Expr& time) {
-  return is_just_before(time) ? time.args[0] : time;
-}
+inline expr::Expr as_written(const expr::Expr& time) { return is_just_before(time) ? time.args[0] : time; }
 
 // Finds the row of a dimension that is in force for a record.
 struct DimensionJoin {
