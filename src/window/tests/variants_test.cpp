@@ -8,7 +8,6 @@
 namespace millrace::window {
 namespace {
 
-using expr::Expr;
 using Kind = expr::State::Kind;
 
 TEST(ShowStates, AddsOnlyThoseThatNoOutputShows) {
