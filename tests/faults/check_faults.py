@@ -17,7 +17,9 @@ WRITE_REFUSAL_MOST_S, READ_REFUSAL_MOST_S = 5, 10
 MEDIAN_SPAN_S, MEDIAN_RECORDS_LEAST = 1, 5
 FAILOVER_S, RETRY_S = 2, 0.5
 OTHER_CODES = {"UPDATE": "40003", "SET statement_timeout": "57014"}   # By how the statement starts.
-OUTRUN_BACKUP = r"table (widening_\d+|restored) has been (dropped|altered), and the backup has begun 3 times"
+# The clients can make a backup start over again and again. The error names only the last cause.
+OUTRUN_BACKUP = (r"(table (widening_\d+|restored) has been (dropped|altered)|upgrade has been finalized), "
+                 r"and the backup has begun 3 times")
 DISK_NEWS_S = 5   # Until a node has seen that its disk has room again.
 
 
