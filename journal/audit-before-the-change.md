@@ -48,3 +48,15 @@ The layers below `audit` tell it by a request to their own node. That changes no
 The node that took the write saves the hour's folded row as `unknown`, remembers until when it stands, and sends again. A steady stream pays one look-up in a map for each request, and no further message or sync.
 A native client needs no change: its leader's node or relay saves the row, and the client resends what was unacknowledged, as it always has.
 The mark is a field of layout 8 whose default is "audited", so until an upgrade is finalized the row follows the correction, as in 0.5.1.
+
+## What it costs
+
+One client sent 300 requests of 1,000 corrections by version to three nodes, on four cores of a busy machine. The runs alternated, and the one that came second was the dearer each time.
+
+| order | processor seconds, 0.5.1 | 0.6 | two nodes of 0.6 and one of 0.5.1 |
+|---|---|---|---|
+| 0.5.1 first | 3.7, 3.3, 3.2 | 4.2, 4.4, 4.1 | 5.1, 4.6, 4.0 |
+| 0.6 first, under `perf` | 5.2, 5.1 | 4.9, 4.8 | |
+
+The two profiles look alike, with 29% in `IdentitySet::apart_with`. So this shows no steady cost, and cannot rule out one of a quarter.
+The first correction, which waits for its row, took 15 to 53 ms against 8 to 17. The next hour's first takes the same path, and was not timed. A node's start took 0.05 to 0.2 s in both releases.
