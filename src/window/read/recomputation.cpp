@@ -121,7 +121,11 @@ ReadDemands Recomputation::demands_of_source() const {
 template <class T>
 Task<T> Recomputation::at_one_state(TimeRange time, const partition::ClockState& marks,
                                     std::function<Task<T>()> work) {
-  if (!source_ || options_.of_source.pin || !can_dimensions_change(time, marks)) co_return co_await work();
+  if (!source_ || options_.of_source.pin || !can_dimensions_change(time, marks)) {
+    // The pin of an earlier try may be lost, or be older than some records of windows that have closed since.
+    pins_source_ = false;
+    co_return co_await work();
+  }
   if (!pins_source_) {
     const std::optional<DimensionStamp> before = co_await survey_dimensions(time);
     if (!before) co_return co_await work();
