@@ -39,7 +39,7 @@ Only a longer retention can then open a cut window again, and the table refuses 
 
 **Before finalizing.** The partitions of 0.5.1 delete whatever the cutoff passes, and cannot be sent the notes. So until then the cutoff itself waits, and sim-10 and sim-10c stay as they were. That is `Cutoff::limit_until_finalized`, which the next release can delete.
 
-**What it does not cover.** A saved window stays while its records are kept. One whose records went long ago is not held for an erasure ([retention-2](bugs/retention-2-erasure-of-an-expiring-saved-window.md)).
+**Saved windows.** One stays while its records are kept. One whose records went long ago has a hold of its own for erasures ([retention-2](bugs/retention-2-erasure-of-an-expiring-saved-window.md)).
 
 ## Windows that nobody can show
 

@@ -4,6 +4,7 @@
 
 #include "format/print.h"
 #include "partition/host/host.h"
+#include "publication/saved_window_hold.h"
 #include "publication/sequence.h"
 #include "publication/topic_sink.h"
 #include "publication/webhook_sink.h"
@@ -36,6 +37,8 @@ class Sender::Attempt {
         runtime_(sender.runtime_),
         def_(*sender.def_),
         checkpoint_(surroundings_.router, sender.table_, def_.id),
+        saved_windows_(surroundings_.catalog, surroundings_.partitions, surroundings_.router, def_,
+                       sender.table_),
         committed_(runtime_) {}
 
   // It ends only by throwing.
@@ -77,6 +80,7 @@ class Sender::Attempt {
     std::vector<Task<>> tasks;
     tasks.push_back(deliver());
     tasks.push_back(keep_saving());
+    tasks.push_back(saved_windows_.keep_releasing());
     tasks.push_back(await_eviction());
     co_await when_all(runtime_, std::move(tasks));
   }
@@ -309,7 +313,8 @@ class Sender::Attempt {
   Task<> check_retired(TimeRange period) {
     co_await commit();
     co_await checkpoint_.save();
-    if (checkpoint_.mark().overtaken_through <= cursor_.restated) co_return;
+    const bool is_overtaken = checkpoint_.mark().overtaken_through > cursor_.restated;
+    if (!is_overtaken && !co_await saved_windows_.has_missed_erasure(period.end)) co_return;
     throw Error(kWouldSkip, "retention has removed windows through {} whose changes were not sent",
                 format::to_rfc3339(micros(period.end)));
   }
@@ -330,6 +335,7 @@ class Sender::Attempt {
   void note_delivered() {
     Position& position = checkpoint_.position();
     position.cursor = cursor_.to_string();
+    saved_windows_.note_delivered(cursor_.restated);
     position.in_doubt.erase(position.in_doubt.begin(), position.in_doubt.upper_bound(through()));
     if (cursor_.through <= window::kUsableTime.begin) return;
     const TimeRange next = format_->windows().first_ending_after(cursor_.through);
@@ -357,6 +363,7 @@ class Sender::Attempt {
   Runtime& runtime_;
   const catalog::PublicationDef& def_;
   Checkpoint checkpoint_;
+  SavedWindowHold saved_windows_;
   Signal committed_;
   std::shared_ptr<const ViewFormat> format_;
   window::SharedView view_;  // Compiled only once it is needed.

@@ -8,7 +8,6 @@ import psycopg
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.meters import START, at, reading
 from harness.programs import PREVIOUS
 from harness.published import Alarms, Destinations, copy_at
@@ -159,26 +158,75 @@ def test_a_longer_retention_does_not_reopen_a_published_window_that_was_cut(
     eventually(lambda: copy_at(receiver) == {(at(600), 1): 20, (at(1200), 1): 10, (at(1200), 2): 10})
 
 
-@known_issue("retention-2: a saved window expires with its erasure unsent, and the publication does not stop")
-def test_a_publication_sends_an_erasure_of_an_expiring_saved_window_or_stops(
-        cluster: Cluster, destinations: Destinations) -> None:
-    alarms, sql, receiver = Alarms(cluster[0]), cluster[0].sql, destinations.receiver
+def outlive_records(cluster: Cluster, destinations: Destinations, hold: str,
+                    is_stacked: bool = False) -> Alarms:
+    """Publishes a roll-up, or a view on it, whose first window has lost its records."""
+    alarms, sql = Alarms(cluster[0]), cluster[0].sql
     sql(f"ALTER MATERIALIZED VIEW {alarms.view} SET (retention = '1 day')")
-    alarms.publish(f"{destinations.webhook}, hold_retention = '2 hours', from = '{at(0)}'")
+    options = f"{destinations.webhook}, hold_retention = '{hold}', from = '{at(0)}'"
+    if is_stacked:
+        sql(f"""CREATE MATERIALIZED VIEW stacked AS SELECT window_end, meter, sum(kw)::bigint AS kw
+                FROM TUMBLE({alarms.view}, window_start, '10 seconds') GROUP BY 1, 2""")
+    view = "stacked" if is_stacked else alarms.view
+    sql(f"CREATE PUBLICATION {alarms.table} FOR TABLE {view} WITH ({options})")
     alarms.close_window(10, {1: 10, 2: 10})
+    alarms.close_window(60, {2: 1})   # No alarm, but it takes the cutoff past the whole first window.
     alarms.close_window(3500, {2: 10})
     eventually(lambda: alarms.status(f"sent_through = '{at(3500)}'"))
     sql(f"ALTER TABLE {alarms.table} SET (retention = '20 minutes')")
     eventually(lambda: alarms.count() == 1, 120)
+    return alarms
 
+
+def erase_while_disabled(alarms: Alarms) -> None:
+    """Takes meter 1 from that window, which then passes the roll-up's retention."""
     alarms.alter("enabled = false")
     eventually(lambda: alarms.status("state") == "disabled")
-    sql(f"""CALL erase('{alarms.table}', '{{"meter": 1}}')""")
+    alarms.node.sql(f"""CALL erase('{alarms.table}', '{{"meter": 1}}')""")
     assert alarms.rows() == CHANGED
-    sql(f"ALTER MATERIALIZED VIEW {alarms.view} SET (retention = '30 minutes')")
-    eventually(lambda: len(alarms.rows()) == 1, 120)
+    alarms.node.sql(f"ALTER MATERIALIZED VIEW {alarms.view} SET (retention = '30 minutes')")
+
+
+@pytest.mark.parametrize("is_stacked", [False, True])
+def test_a_saved_window_stays_until_its_erasure_is_sent(cluster: Cluster, destinations: Destinations,
+                                                        is_stacked: bool) -> None:
+    alarms = outlive_records(cluster, destinations, "2 hours", is_stacked)
+    erase_while_disabled(alarms)
+    holder = f"SELECT retention_held_by FROM millrace.tables WHERE saved_windows_of = '{alarms.view}'"
+    behind = f"publication {alarms.table}, which is behind"
+    eventually(lambda: alarms.node.sql(holder)[0][0] == behind or len(alarms.rows()) == 1, 120)
+    cluster.restart()
     alarms.alter("enabled = true")
+    eventually(lambda: copy_at(destinations.receiver) == CHANGED)
+    eventually(lambda: len(alarms.rows()) == 1, 120)
+    assert alarms.status("state") == "running"
+
+
+def test_saved_windows_expire_and_a_publication_goes_on_amid_erasures(cluster: Cluster,
+                                                                      destinations: Destinations) -> None:
+    alarms = outlive_records(cluster, destinations, "2 hours")
+    meters = itertools.count(3)
+
+    def erase_and_count() -> int:
+        alarms.node.sql(f"""CALL erase('{alarms.table}', '{{"meter": {next(meters)}}}')""")
+        return len(alarms.rows())
+
+    alarms.node.sql(f"ALTER MATERIALIZED VIEW {alarms.view} SET (retention = '30 minutes')")
+    eventually(lambda: erase_and_count() == 1, 120)
+    alarms.save(reading(1, 3495, 10))
+    eventually(lambda: (at(3500), 1) in copy_at(destinations.receiver))
+    assert alarms.status("state") == "running"
+
+
+def test_a_publication_stops_if_a_saved_window_outlives_its_hold_with_an_erasure_unsent(
+        cluster: Cluster, destinations: Destinations) -> None:
+    alarms = outlive_records(cluster, destinations, "0")
+    erase_while_disabled(alarms)
+    eventually(lambda: len(alarms.rows()) == 1, 240)
+    alarms.alter("enabled = true")
+    eventually(lambda: alarms.status("state = 'stopped' AND error LIKE 'retention has removed%'"))
+
+    alarms.alter(f"from = '{at(3000)}'")
     alarms.save(reading(3, 3495, 10))
-    eventually(lambda: alarms.status("state") == "stopped" or (at(3500), 3) in copy_at(receiver))
-    with where_it_shows():
-        assert alarms.status("state") == "stopped" or (at(10), 1) not in copy_at(receiver)
+    eventually(lambda: (at(3500), 3) in copy_at(destinations.receiver))
+    eventually(lambda: alarms.status("state") == "running")

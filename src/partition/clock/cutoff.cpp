@@ -102,6 +102,11 @@ bool Cutoff::is_changing() const {
   return !record_.statement_holds.empty() || record_.awaited_by_cutoff() > record_.marks.restatements_done();
 }
 
+// The publications of a roll-up's table follow the restatements of the records' table, and not its own.
+bool Cutoff::has_published_records() const {
+  return !record_.publications.by_id.empty() && record_.unreleased_since.empty();
+}
+
 void Cutoff::hold_until_saved(Timestamp from, uint32_t restatement) {
   uint32_t& awaited = record_.change_holds[from];
   awaited = std::max(awaited, restatement);
@@ -112,8 +117,7 @@ void Cutoff::keep_on_disk(Timestamp from) {
   const RestatementLog& log = record_.marks.restatements;
   std::vector<KeptRecords>& kept = record_.marks.kept;
   // A restatement that is under way may have been logged before the changes were.
-  const uint32_t restatement =
-      is_changing() && !record_.publications.by_id.empty() ? log.issued + 1 : log.done;
+  const uint32_t restatement = is_changing() && has_published_records() ? log.issued + 1 : log.done;
   if (!kept.empty() && restatement <= kept.back().restatement) return;
   if (kept.size() < kKeptMax) kept.push_back({.from = from});
   kept.back().restatement = restatement;
@@ -178,8 +182,7 @@ void Cutoff::apply(const ClockCommand::HoldRecords& command) {
 void Cutoff::apply(const ClockCommand::ReleaseRecords& command) {
   const ClockState& marks = record_.marks;
   record_.statement_holds.erase(command.holder);
-  if (std::ranges::any_of(marks.rollups.all(), &RollupMark::needs_records) ||
-      !record_.publications.by_id.empty())
+  if (std::ranges::any_of(marks.rollups.all(), &RollupMark::needs_records) || has_published_records())
     hold_until_saved(std::min(command.from, marks.retained_from()), marks.restatements_issued() + 1);
 }
 

@@ -14,9 +14,6 @@ namespace millrace::partition {
 // A part of Retention.
 class Cutoff {
  public:
-  // However short its hold, a publication gets this long to send a change.
-  static constexpr Duration kSendingTimeMin = 1min;
-
   explicit Cutoff(ClockRecord& record) : record_(record) {}
 
   // The records before `end` are due, and the last of them is just before it.
@@ -43,6 +40,7 @@ class Cutoff {
   Timestamp kept_for(const Hold& hold, const KeptRecords& kept) const;
   Timestamp unsaved_from(const HoldTable& holds) const;
   bool is_changing() const;
+  bool has_published_records() const;
   void hold_until_saved(Timestamp from, uint32_t restatement);
   void raise(Timestamp cutoff, const HoldTable& holds, const ViewDemands& views);
   void keep_on_disk(Timestamp from);

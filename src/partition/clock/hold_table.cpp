@@ -36,7 +36,13 @@ class Lister {
     add_statements();
     for (const RollupMark& rollup : marks_.rollups.all()) add_rollup(rollup);
     add_views();
-    for (const auto& [id, publication] : record_.publications.by_id) add_publication(publication);
+    for (const auto& [id, publication] : record_.publications.by_id) {
+      if (const auto since = record_.unreleased_since.find(id); since != record_.unreleased_since.end()) {
+        add_publication_of_saved_windows(publication, since->second);
+      } else {
+        add_publication(publication);
+      }
+    }
     return std::move(holds_);
   }
 
@@ -148,7 +154,7 @@ class Lister {
                            first_whole_start(windows.divide, std::min(windows.retained_from, marks_.cutoff)));
     }
     const uint32_t restated = std::max(publication.progress.restated, publication.overtaken_through);
-    Hold hold{.name = [&demand] { return fmt::format("publication {}, which is behind", demand.name); },
+    Hold hold{.name = name_of_lagging(demand),
               .changes = Hold::Changes::kSent,
               .restated = restated,
               .reach = size,
@@ -168,6 +174,24 @@ class Lister {
                         .begins_at = begins_at});
     }
     holds_.push_back(std::move(hold));
+  }
+
+  // Due windows stay until its sender releases them. Many can fall due at once, so the hold counts in the
+  // time that they have waited. After that, only those stay that are past the retention by less than the
+  // hold.
+  void add_publication_of_saved_windows(const PublicationMark& publication,
+                                        std::optional<Timestamp> unreleased_since) {
+    const PublicationDemand& demand = publication.demand;
+    const Duration hold =
+        std::max(demand.hold(outlook_.options.retention.value_or(Duration::max())), kSendingTimeMin);
+    Timestamp from = publication.progress.needed_from;
+    if (unreleased_since && *unreleased_since < outlook_.confirmed_time - hold)
+      from = std::max(from, due_ - hold);
+    holds_.push_back({.name = name_of_lagging(demand), .changing_from = from});
+  }
+
+  static Name name_of_lagging(const PublicationDemand& demand) {
+    return [&demand] { return fmt::format("publication {}, which is behind", demand.name); };
   }
 
   Name name_of_finals(const std::string& view, Duration size) const {

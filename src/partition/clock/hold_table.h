@@ -16,6 +16,9 @@ namespace millrace::partition {
 // this long, not counting the time in which a partition is missing.
 inline constexpr Duration kPublishingTime = 20s;
 
+// However short its hold, a publication gets this long to send a change.
+inline constexpr Duration kSendingTimeMin = 1min;
+
 // The value that subscribers have had their time to get, if there is one.
 template <class T>
 std::optional<T> published_value(const RecentValues<T>& lately) {

@@ -59,6 +59,7 @@ void Retention::follow_views(const ViewDemands& views) {
   if (!views.longest_view.empty()) marks.sealing = true;
   marks.rollups.follow(views.rollups, marks.cutoff);
   record_.publications.follow(views.publications, marks.restatements);
+  if (views.saves_windows_of != 0) follow_publications_of_saved_windows();
   // A new consumer may need records that have fallen due, and the next report would take those.
   spare_from(due_limit(holds()).from, marks);
 }
@@ -76,6 +77,39 @@ void Retention::follow_shortened(const std::vector<ShortenedView>& views) {
   std::ranges::copy_if(known, std::back_inserter(record_.shortened), [](const ViewHold& hold) {
     return hold.of.view == 0 && hold.until > kBeginningOfTime;
   });
+}
+
+void Retention::follow_publications_of_saved_windows() {
+  auto known = std::exchange(record_.unreleased_since, {});
+  for (auto& [id, publication] : record_.publications.by_id) {
+    if (record_.unreleased_since.insert(known.extract(id)).inserted) continue;
+    // A new one has missed nothing in the windows that are gone already.
+    record_.unreleased_since[id] = std::nullopt;
+    publication.progress.needed_from = record_.marks.cutoff;
+  }
+}
+
+void Retention::apply(const ClockCommand::NotePublished& command, const Moment& /*moment*/) {
+  const std::map<uint32_t, PublicationMark>& marks = record_.publications.by_id;
+  const auto since = record_.unreleased_since.find(command.id);
+  const bool releases = since != record_.unreleased_since.end() &&
+                        command.progress.needed_from > marks.at(command.id).progress.needed_from;
+  record_.publications.note(command.id, command.progress);
+  if (releases) since->second.reset();
+}
+
+void Retention::review_releases() {
+  const Timestamp due_before = record_.marks.retained_from();
+  for (auto& [id, since] : record_.unreleased_since) {
+    // Windows that a longer retention has spared must be released anew.
+    Timestamp& released_before = record_.publications.by_id.at(id).progress.needed_from;
+    released_before = std::min(released_before, due_before);
+    if (released_before == due_before) {
+      since.reset();
+    } else if (!since && outlook_.cluster_time > kBeginningOfTime) {
+      since = outlook_.confirmed_time;
+    }
+  }
 }
 
 void Retention::review_dropped_view(const Moment& moment) {
@@ -136,6 +170,7 @@ void Retention::advance(const Moment& moment) {
   const HoldTable table = holds();
   spare_from(due_limit(table).from, marks);
   cutoff_.review(table);
+  review_releases();
 
   const std::optional<Duration> retention = moment.options.deletes_after();
   // A newer catalog than this node has may have lengthened the retention. So may one that this clock has lost

@@ -301,5 +301,64 @@ TEST_F(CutoffTest, ItPassesOneStackedWindowOnceThatIsPastItsSourcesRetention) {
   EXPECT_EQ(marks().cutoff, at(10'800));
 }
 
+// The table of a roll-up's saved windows, of which a publication shows some.
+class SavedWindowsCutoffTest : public CutoffTest {
+ protected:
+  SavedWindowsCutoffTest() {
+    keeper_.emplace(ClockRecord(), moment_.now);
+    moment_.saves_windows = true;
+    moment_.views = {.catalog_version = 1, .saves_windows_of = 1};
+    moment_.views.publications = {{.id = 1, .name = "bills", .hold_max = 1h}};
+    perform(ClockCommand::NoteOutlived{kSeal, 1});
+    wait(20s);
+  }
+
+  void release(int64_t before) { perform(ClockCommand::NotePublished{1, {0, ++reports_, at(before)}}); }
+
+  uint64_t reports_ = 0;
+};
+
+TEST_F(SavedWindowsCutoffTest, DueWindowsWaitUntilThePublicationReleasesThem) {
+  report_due(100);
+  report_due(200);
+  wait(30min, 5min);
+  EXPECT_EQ(marks().cutoff, kBeginningOfTime);
+  EXPECT_EQ(marks().waiting_before, at(200));
+  release(100);
+  EXPECT_EQ(marks().cutoff, at(100));
+  wait(45min, 5min);
+  EXPECT_EQ(marks().cutoff, at(100));
+  release(200);
+  EXPECT_EQ(marks().cutoff, at(200));
+}
+
+TEST_F(SavedWindowsCutoffTest, TheHoldExpiresAcrossFailovers) {
+  const int64_t just_due = micros(marks().expiring_before) / 1'000'000;
+  report_due(100);
+  wait(59min, 5min);
+  EXPECT_EQ(marks().cutoff, kBeginningOfTime);
+  wait(2min);
+  EXPECT_EQ(marks().cutoff, at(100));
+  report_due(just_due + 3000);
+  EXPECT_LT(marks().cutoff, at(just_due + 100));
+}
+
+TEST_F(SavedWindowsCutoffTest, TheHoldExpiresWhileLaterWindowsStayWithTheirRecords) {
+  perform(ClockCommand::NoteOutlived{at(110), 1});
+  report_due(100);
+  wait(61min);
+  EXPECT_EQ(marks().cutoff, at(100));
+}
+
+TEST_F(SavedWindowsCutoffTest, ALongerRetentionTakesAReleaseBack) {
+  report_due(100);
+  moment_.options.retention = 2400h;
+  release(100);
+  moment_.options.retention = 24h;
+  wait(20s);
+  report_due(100);
+  EXPECT_EQ(marks().cutoff, kBeginningOfTime);
+}
+
 }  // namespace
 }  // namespace millrace::partition

@@ -4,6 +4,7 @@
 #include "catalog/model/stacked_views.h"
 #include "partition/clock/client.h"
 #include "partition/table/dimension.h"
+#include "window/definition/erasures.h"
 #include "window/definition/plan.h"
 
 namespace millrace::window {
@@ -227,6 +228,9 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
     demands[view->table].publications.push_back(
         {publication->id, name, size, publication->from, publication->hold_max});
     if (size > 0s) add_published(windows[view->table], *publication, *view);
+    if (const partition::TablePtr saved = erasable_windows_shown_by(state, *view))
+      demands[saved->id].publications.push_back(
+          {publication->id, name, 0s, publication->from, publication->hold_max});
   }
   for (auto& [table, of_views] : windows)
     demands[table].window_ends.views = std::make_shared<ViewWindows>(std::move(of_views));

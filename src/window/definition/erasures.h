@@ -7,6 +7,9 @@ namespace millrace::window {
 
 // Whether it is a roll-up by the table's hash key, or is stacked on one.
 bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef& view);
+// The table of saved windows whose expiry could keep an erasure from the view's publications, or null. It is
+// the view's own, or else that of the nearest roll-up under it.
+partition::TablePtr erasable_windows_shown_by(const catalog::State& state, const catalog::ViewDef& view);
 // Whether it is a total: it is stacked on a roll-up by the hash key, and is not grouped by that key itself.
 // An erasure lowers its windows for as long as its source has their rows, even if the records have expired.
 bool is_total(const catalog::State& state, const catalog::ViewDef& view);
