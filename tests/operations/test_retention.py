@@ -1,12 +1,13 @@
 """What holds a table's retention back, and what lets it go."""
 
+import itertools
 from datetime import timedelta
 
 import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import START, StrictMeters, at, reading
+from harness.meters import START, StrictMeters, at, next_with, reading, subscribe
 
 
 def test_only_present_views_hold_retention(cluster: Cluster) -> None:
@@ -55,6 +56,23 @@ def test_a_view_whose_current_window_is_cut_warns_and_holds_nothing_for_it(
     meters.save(reading(2, 3000), feed="f", progress=at(3100))
     node.sql(f"ALTER TABLE {meters.table} SET (retention = '20 minutes')")
     eventually(lambda: node.sql(f"SELECT meter FROM {meters.table}") == [(2,)], 120)
+
+
+def test_a_subscriber_gets_nothing_of_a_current_window_that_is_cut(cluster: Cluster) -> None:
+    node = cluster[0]
+    meters = StrictMeters(node, view=False)
+    meters.save(reading(1, 1), reading(1, 2000))
+    node.sql(f"ALTER TABLE {meters.table} SET (retention = '50 minutes')")
+    eventually(lambda: meters.count() == 1)
+    # One window ends at second 2500, and the next is whole.
+    offset = (int(START.timestamp()) + 2500) % 172_800
+    meters.create_view("long", f"TUMBLE({{table}}, ts, '2 days', INTERVAL '{offset} seconds')")
+
+    with subscribe(node, view="long") as messages:
+        while_open = list(itertools.islice(messages, 3))
+        assert [message["type"] for message in while_open] == ["progress"] * 3
+        meters.save(reading(1, 2600), feed="f", progress=at(2700))
+        assert next_with(messages, type="window")["window_start"] == at(2500)
 
 
 def test_a_longer_retention_takes_older_records_but_none_that_it_may_have_deleted(cluster: Cluster) -> None:

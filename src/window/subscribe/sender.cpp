@@ -357,6 +357,8 @@ Task<bool> Sender::send_revision(const ResultLog& result_log, uint32_t last_eras
   for (const auto& [end, latest] : result_log.provisional()) {
     const SharedWindowVersion window_version = latest;  // The result log may change meanwhile.
     if (end <= cursor_.through || window_version->basis.restated < last_erasure) continue;
+    // It would lack the records that retention has taken, and its final would then say that it has no rows.
+    if (window_version->result.window.begin < retained_from_) continue;
     Revised& revised = provisional_[end];
     if (revised.window_version == window_version) continue;
     const Turns::Turn turn = co_await take_turn();
