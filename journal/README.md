@@ -25,6 +25,7 @@ Entries use the names that the code had when they were written.
 - [0.5.1 against 0.5.0, with all its fixes](cost-of-0-5-1.md)
 - [A change should cost what it changes](cost-of-changes.md)
 - [What steady late records cost subscribers of whole windows](cost-of-late-records.md)
+- [What ending the wrong answers cost `hub`](cost-of-the-fixes-of-0.6.md)
 - [Where the hub's time goes](costs-of-the-hub.md)
 - [Crowds of subscribers on the event loop](crowds-of-subscribers.md)
 - [DEFAULT and varchar(n) in stream tables](defaults-and-lengths-in-stream-tables.md)
@@ -142,6 +143,7 @@ Entries use the names that the code had when they were written.
 - [Totals follow their sources](totals-follow-their-sources.md)
 - [Transactions over the catalog](transactions.md)
 - [An error's code says what happened](truthful-errors.md)
+- [The watermark takes its turn among transactions](turns-among-transactions.md)
 - [Input that can be read in two ways](unclear-input.md)
 - [Memory that nothing counted: uploads in flight, and lists of changed groups](uploads-in-flight.md)
 - [Reading and printing values](value-formats.md)

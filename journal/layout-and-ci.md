@@ -34,3 +34,15 @@ The precompiled header has the standard library, fmt, spdlog and the three heade
 rebuild `column` and `expr` too.
 
 A precompiled header records absolute paths, so checkouts that share one compiler cache through `base_dir` should turn it off, with `CMAKE_DISABLE_PRECOMPILE_HEADERS`.
+
+## In 0.6
+
+Traces of two large sources showed that parsing headers took 6 to 7 of their 15 to 22 s, above all the catalog's variants of changes, which each source instantiated again. So each large layer now precompiles the earlier layers' headers that it shares.
+Building the program alone took 170 s on 32 idle cores, against 248 s for 0.5.1, in one run each.
+
+The cluster tests mostly wait, and the longest test under the sanitizers used to begin last. Now all compiling comes first, and clang-tidy, the simulation and the sanitizers run beside the cluster tests. The first two get only idle processors.
+That reverses [an earlier choice](tests-under-stalls.md) in part: compilers, whose writes stall the nodes' syncs, still never run beside them.
+
+The checks need about 45,000 CPU-seconds from a cold cache, so 32 cores cannot do them in 20 minutes. The largest items are the simulation's 3,600 seeds (about 11,000), the two earlier releases (8,400), the sanitizers' build (7,500) and clang-tidy (6,100).
+
+A longer stage exposed tests whose retention was a fixed length, while their records were dated from the start of the run. They now ask `retention_from()` for the length.

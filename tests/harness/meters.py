@@ -23,6 +23,11 @@ def at(seconds: float) -> str:
     return (START + timedelta(seconds=seconds)).isoformat().replace("+00:00", "Z")
 
 
+def retention_from(seconds: int) -> str:
+    """The option that keeps the records from at(seconds) on, however long the tests have been running."""
+    return f"retention = '{int((datetime.now(timezone.utc) - START).total_seconds()) - seconds} seconds'"
+
+
 def reading(meter: int, seconds: float, kw: object = 1, **more: object) -> dict[str, object]:
     return {"meter": meter, "ts": at(seconds), "kw": kw, **more}
 

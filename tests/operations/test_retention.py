@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import START, StrictMeters, at, next_with, reading, subscribe
+from harness.meters import START, StrictMeters, at, next_with, reading, retention_from, subscribe
 
 
 def test_only_present_views_hold_retention(cluster: Cluster) -> None:
@@ -38,7 +38,7 @@ def test_a_view_whose_current_window_is_cut_warns_and_holds_nothing_for_it(
     first_whole = START + timedelta(days=1)
     windows = f"TUMBLE({{table}}, ts, '2 days', INTERVAL '{int(first_whole.timestamp()) % 172_800} seconds')"
     meters.save(reading(1, 1), reading(1, 2000))
-    node.sql(f"ALTER TABLE {meters.table} SET (retention = '50 minutes')")
+    node.sql(f"ALTER TABLE {meters.table} SET ({retention_from(600)})")
     eventually(lambda: meters.count() == 1)
 
     warnings: list[str] = []
@@ -54,7 +54,7 @@ def test_a_view_whose_current_window_is_cut_warns_and_holds_nothing_for_it(
         assert '"long" cannot show' in warning and f"first whole window is from {at(86_400)}" in warning
 
     meters.save(reading(2, 3000), feed="f", progress=at(3100))
-    node.sql(f"ALTER TABLE {meters.table} SET (retention = '20 minutes')")
+    node.sql(f"ALTER TABLE {meters.table} SET ({retention_from(2400)})")
     eventually(lambda: node.sql(f"SELECT meter FROM {meters.table}") == [(2,)], 120)
 
 
@@ -62,7 +62,7 @@ def test_a_subscriber_gets_nothing_of_a_current_window_that_is_cut(cluster: Clus
     node = cluster[0]
     meters = StrictMeters(node, view=False)
     meters.save(reading(1, 1), reading(1, 2000))
-    node.sql(f"ALTER TABLE {meters.table} SET (retention = '50 minutes')")
+    node.sql(f"ALTER TABLE {meters.table} SET ({retention_from(600)})")
     eventually(lambda: meters.count() == 1)
     # One window ends at second 2500, and the next is whole.
     offset = (int(START.timestamp()) + 2500) % 172_800

@@ -2,13 +2,12 @@
 
 import itertools
 from collections.abc import Callable
-from datetime import datetime, timezone
 
 import psycopg
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
-from harness.meters import START, at, reading
+from harness.meters import START, at, reading, retention_from
 from harness.programs import PREVIOUS
 from harness.published import Alarms, Destinations, copy_at
 from harness.receiver import Post, Receiver
@@ -38,7 +37,7 @@ def change_while_down(cluster: Cluster, destinations: Destinations, change: str,
     alarms.close_window(10, {1: 10, 2: 10})
     alarms.close_window(last_end, {2: 10})
     eventually(lambda: copy_at(receiver) == {(at(10), 1): 10, (at(10), 2): 10, (at(last_end), 2): 10})
-    sql(f"ALTER TABLE {alarms.table} SET (retention = '30 minutes')")
+    sql(f"ALTER TABLE {alarms.table} SET ({retention_from(1800)})")
 
     def refuse(post: Post) -> int:
         receiver.posts.remove(post)
@@ -63,7 +62,7 @@ def change_and_expire(cluster: Cluster, destinations: Destinations, change: str,
     eventually(lambda: alarms.count() == 1, 120)
     assert alarms.rows() == {(at(3500), 2): 10}
     if hold == "0":   # The change has now waited for more than the hold, by the times of the records.
-        alarms.node.sql(f"ALTER TABLE {alarms.table} SET (retention = '10 minutes')")
+        alarms.node.sql(f"ALTER TABLE {alarms.table} SET ({retention_from(3000)})")
         eventually(lambda: "behind" not in held_by(alarms) and "recent" not in held_by(alarms), 120)
     bring_back(cluster, destinations.receiver)
     return alarms
@@ -132,7 +131,7 @@ def test_retention_and_a_publication_both_go_on_amid_changes_of_a_dimension(
         sql(f"INSERT INTO sites VALUES ({next(sites)}, '{at(-600)}', true)")
         return alarms.count()
 
-    sql(f"ALTER TABLE {alarms.table} SET (retention = '30 minutes')")
+    sql(f"ALTER TABLE {alarms.table} SET ({retention_from(1800)})")
     eventually(lambda: change_and_count() == 1, 120)
     sql(f"INSERT INTO sites VALUES (1, '{at(2000)}', false)")
     eventually(lambda: change_and_count() and (at(3000), 1) not in copy_at(receiver))
@@ -146,8 +145,7 @@ def test_a_longer_retention_does_not_reopen_a_published_window_that_was_cut(
     sql(f"CREATE PUBLICATION p FOR TABLE tens WITH ({destinations.webhook}, from = '-infinity')")
     alarms.save(reading(1, 5, 10), reading(1, 500, 10), reading(1, 700, 10), feed="f", progress=at(1200))
     eventually(lambda: copy_at(receiver) == {(at(600), 1): 20, (at(1200), 1): 10})
-    retention = (datetime.now(timezone.utc) - START).seconds - 610
-    sql(f"ALTER TABLE {alarms.table} SET (retention = '{retention} seconds')")
+    sql(f"ALTER TABLE {alarms.table} SET ({retention_from(610)})")
     eventually(lambda: alarms.count() < 3, 120)
     sql(f"ALTER TABLE {alarms.table} SET (retention = '30 days')")
 
@@ -173,7 +171,7 @@ def outlive_records(cluster: Cluster, destinations: Destinations, hold: str,
     alarms.close_window(60, {2: 1})   # No alarm, but it takes the cutoff past the whole first window.
     alarms.close_window(3500, {2: 10})
     eventually(lambda: alarms.status(f"sent_through = '{at(3500)}'"))
-    sql(f"ALTER TABLE {alarms.table} SET (retention = '20 minutes')")
+    sql(f"ALTER TABLE {alarms.table} SET ({retention_from(2400)})")
     eventually(lambda: alarms.count() == 1, 120)
     return alarms
 
@@ -184,7 +182,7 @@ def erase_while_disabled(alarms: Alarms) -> None:
     eventually(lambda: alarms.status("state") == "disabled")
     alarms.node.sql(f"""CALL erase('{alarms.table}', '{{"meter": 1}}')""")
     assert alarms.rows() == CHANGED
-    alarms.node.sql(f"ALTER MATERIALIZED VIEW {alarms.view} SET (retention = '30 minutes')")
+    alarms.node.sql(f"ALTER MATERIALIZED VIEW {alarms.view} SET ({retention_from(1800)})")
 
 
 @pytest.mark.parametrize("is_stacked", [False, True])
@@ -211,7 +209,7 @@ def test_saved_windows_expire_and_a_publication_goes_on_amid_erasures(cluster: C
         alarms.node.sql(f"""CALL erase('{alarms.table}', '{{"meter": {next(meters)}}}')""")
         return len(alarms.rows())
 
-    alarms.node.sql(f"ALTER MATERIALIZED VIEW {alarms.view} SET (retention = '30 minutes')")
+    alarms.node.sql(f"ALTER MATERIALIZED VIEW {alarms.view} SET ({retention_from(1800)})")
     eventually(lambda: erase_and_count() == 1, 120)
     alarms.save(reading(1, 3495, 10))
     eventually(lambda: (at(3500), 1) in copy_at(destinations.receiver))

@@ -10,7 +10,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import START, Meters, at, ndjson, next_with, reading, subscribe
+from harness.meters import START, Meters, at, ndjson, next_with, reading, retention_from, subscribe
 
 PAGE = Path(__file__).parents[2] / "docs/guide/joins.md"
 LONG_AGO = "1990-01-01Z"
@@ -156,7 +156,7 @@ def test_a_late_reading_joins_as_of_its_own_time(shared_cluster: Cluster) -> Non
 def test_a_change_warns_of_saved_windows_that_have_no_records(shared_cluster: Cluster) -> None:
     grid = Grid(shared_cluster, "WITH (retention = 'forever')")
     grid.report(0, 3000, progress=3010)
-    grid.node.sql(f"ALTER TABLE {grid.table} SET (retention = '30 minutes')")
+    grid.node.sql(f"ALTER TABLE {grid.table} SET ({retention_from(1800)})")
     eventually(lambda: grid.count() == 4)
     with grid.node.connect() as connection:
         warnings: list[str] = []
