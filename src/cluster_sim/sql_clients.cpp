@@ -213,7 +213,23 @@ Task<> SqlClients::find_merger(size_t at) {
 }
 
 void SqlClients::judge_all() const {
-  for (const Sighting& sighting : sightings_) judge(stage_.model, sighting);
+  // A window that a running write has kept open is shown only once a record is within one slide of its end.
+  const auto may_be_unshown = [&](const Sighting& sighting) {
+    if (!sighting.rows.empty() || sighting.view->is_ad_hoc) return false;
+    const auto was_open = [&](const auto& held) {
+      return held.first < sighting.end && held.second >= sighting.due.elapsed;
+    };
+    const Ledger& readings = stage_.model.readings;
+    const auto was_saved = [&](const auto& record) {
+      return readings.known_state(record.first, sighting.due).version > 0;
+    };
+    return std::ranges::any_of(stage_.held_by_writes, was_open) &&
+           std::ranges::none_of(readings.within({sighting.end - sighting.view->slide, sighting.end}),
+                                was_saved);
+  };
+  for (const Sighting& sighting : sightings_) {
+    if (!may_be_unshown(sighting)) judge(stage_.model, sighting);
+  }
 }
 
 }  // namespace millrace::simulation

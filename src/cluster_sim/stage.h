@@ -82,6 +82,9 @@ struct Stage {
   std::vector<std::optional<Duration>> sound_since{scenario.nodes, Duration::zero()};
   // The least progress that all feeds have recorded, by when they had.
   std::map<Timestamp, Duration> watermarks;
+  // A running write can keep the watermark behind that progress. This has each watermark at which one did,
+  // and when a subscriber was last told so.
+  std::map<Timestamp, Duration> held_by_writes;
   bool healed = false;
   Duration healed_at = Duration::max();
   Duration healthy_at = Duration::max();  // When `status --wait` returned after that.

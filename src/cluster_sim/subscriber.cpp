@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "partition/clock/holds.h"
 #include "window/definition/cursor.h"
 
 namespace millrace::simulation {
@@ -139,6 +140,8 @@ void Subscriber::take_progress(const window::Event& event) {
   spdlog::debug("{} is final through {}, the watermark is {}, and it waits for {}", view_.name,
                 show(event.final_through.value_or(kBeginningOfTime)),
                 show(event.watermark.value_or(kBeginningOfTime)), fmt::join(event.waiting_for, ", "));
+  if (std::ranges::count(event.waiting_for, fmt::format("feed {}", partition::Holds::kWrites)) > 0)
+    stage_.held_by_writes[event.watermark.value_or(kBeginningOfTime)] = stage_.world.elapsed();
   if (event.final_through > final_through_ && !passed_by_) passed_by_ = event.view->replacement;
   pass_through(event.final_through.value_or(kBeginningOfTime));
   sent_through_ = std::max(sent_through_, event.final_through.value_or(kBeginningOfTime));

@@ -1,0 +1,8 @@
+# The simulation took reported progress for the watermark
+
+- **Found by** seed 448, one of 3,600.
+- **How it showed.** A read gave no rows for the sliding window from 70 to 80, though a record at 72 was saved and the feed had reported progress beyond 80.
+- **Cause.** The fault was the check's. It demanded every window that reported progress had passed. Now that [the watermark passes no running write](../holds-by-known-rows.md), it stood at 30 for seconds afterwards, as subscribers were told.
+  So the window was open, and no record lay within one slide of its end. Promise 5 shows such a record only in its first window.
+- **Fix.** The check excuses an empty window only if both hold: after the read began, a subscriber was told that a running write held the watermark before the window's end; and no record in its last slide was known to be saved.
+- **Rejected.** Asking the clock during the read would be exact, but would have shifted every seed's schedule, and so hidden this failure instead of judging it.
