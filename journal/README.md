@@ -19,6 +19,7 @@ Entries use the names that the code had when they were written.
 - [One function says which windows have changed](changed-windows.md)
 - [Cheap queries first](cheap-queries-first.md)
 - [Making any set of views cheap](cheap-views.md)
+- [Checks that 0.6's breaks loosened more than they had to](checks-that-could-be-stricter.md)
 - [Windows that are closed on the right](closed-windows.md)
 - [Colocated dimensions](colocated-dimensions.md)
 - [Taking corrected records out of panes](corrections-in-panes.md)

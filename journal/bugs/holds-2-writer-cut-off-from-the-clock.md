@@ -16,3 +16,6 @@ A node finds a detour, but that takes a second of silence, 400 ms more, and a qu
 The tests are `AClockOnOtherNodes` in `src/feed/tests/client_test.cpp`.
 
 The first fix shared its answer through a `Future`, which has one waiter, so a second write left the first waiting for good. The simulation found that, and `NorDoSeveralAtOnce` tests it.
+
+In a build that still had the hanging writes, seed 219 left the watermark held by a write for a minute after its faults. A hung request of a named feed renews its hold, which would explain that.
+The seed has shifted since, so this is not proven. None of 3,600 seeds showed it after the fix.
