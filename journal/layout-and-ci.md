@@ -43,6 +43,7 @@ Building the program alone took 170 s on 32 idle cores, against 248 s for 0.5.1,
 The cluster tests mostly wait, and the longest test under the sanitizers used to begin last. Now all compiling comes first, and clang-tidy, the simulation and the sanitizers run beside the cluster tests. The first two get only idle processors.
 That reverses [an earlier choice](tests-under-stalls.md) in part: compilers, whose writes stall the nodes' syncs, still never run beside them.
 
-The checks need about 45,000 CPU-seconds from a cold cache, so 32 cores cannot do them in 20 minutes. The largest items are the simulation's 3,600 seeds (about 11,000), the two earlier releases (8,400), the sanitizers' build (7,500) and clang-tidy (6,100).
+The checks need about 45,000 CPU-seconds from a cold cache, so 32 cores cannot do them in 20 minutes. The largest items are the two earlier releases (8,800), the simulation's 3,600 seeds (8,400), the sanitizers' build (7,500), clang-tidy (5,700) and the sanitizers' tests (4,700).
+One whole run took 27 minutes with a cache that was warm but for those releases. The cluster tests took 17 of them.
 
 A longer stage exposed tests whose retention was a fixed length, while their records were dated from the start of the run. They now ask `retention_from()` for the length.
