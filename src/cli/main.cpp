@@ -26,6 +26,7 @@ void set_up_process() {
   }
 
   spdlog::set_default_logger(spdlog::stderr_color_mt("millrace"));
+  spdlog::stderr_color_mt("finals");  // See window/definition/milestone.h.
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
   if (const char* level = std::getenv("MILLRACE_LOG")) spdlog::cfg::helpers::load_levels(level);
 }

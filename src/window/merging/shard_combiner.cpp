@@ -4,6 +4,7 @@
 #include "base/unexpected.h"
 #include "window/definition/allowance.h"
 #include "window/definition/marks.h"
+#include "window/definition/milestone.h"
 
 namespace millrace::window {
 namespace {
@@ -279,7 +280,10 @@ Task<> ShardCombiner::decode_alone(SharedView view, ResultDelta news) {
 void ShardCombiner::apply(ResultDelta news) {
   const auto outlet = log_set_.outlets().find(news.view);
   if (outlet == log_set_.outlets().end()) return;
-  outlet->second->result_log.apply(std::move(news), context_.runtime.now());
+  ResultLog& result_log = outlet->second->result_log;
+  const Timestamp before = result_log.through();
+  result_log.apply(std::move(news), context_.runtime.now());
+  if (result_log.through() > before) log_milestone("combined", result_log.through());
   label(*outlet->second);
   log_set_.announce();
 }

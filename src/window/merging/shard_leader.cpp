@@ -5,6 +5,7 @@
 #include "base/stoppable.h"
 #include "partition/host/hosted_table.h"
 #include "window/definition/marks.h"
+#include "window/definition/milestone.h"
 #include "window/definition/variants.h"
 #include "window/merging/removals.h"
 #include "window/source/survey.h"
@@ -184,8 +185,10 @@ Task<> ShardLeader::follow_clock() {
 
 void ShardLeader::note_seal() {
   const Instant now = context_.runtime.now();
-  if (recent_seals_.empty() || recent_seals_.back().second != marks().seal())
+  if (recent_seals_.empty() || recent_seals_.back().second != marks().seal()) {
     recent_seals_.emplace_back(now, marks().seal());
+    log_milestone("watermark", marks().seal());
+  }
   while (recent_seals_.size() > 1 && now - recent_seals_[1].first >= kLateAfter) recent_seals_.pop_front();
 }
 
@@ -354,6 +357,7 @@ void ShardLeader::refuse_excess(const PullPlanner::Round& round, Pulled& pulled)
 
 Task<> ShardLeader::run_round(PullPlanner::Round round) {
   Result<Pulled> pulled = co_await pull_for(round);
+  const Instant pulled_at = context_.runtime.now();
   for (size_t i = 0; pulled && i < pulled->sets.size(); ++i) {
     if (const auto set = sets_.find(round.pull.sets[i].set->id); set != sets_.end())
       set->second->processor_time += pulled->sets[i].processor_time;
@@ -372,6 +376,9 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
                             : refresh(std::move(set), std::move(edit), round, is_idle));
   }
   co_await when_all(context_.runtime, std::move(tasks));
+  if (const std::optional<Timestamp> through = is_seal ? end_of(round.pull.sets) : std::nullopt) {
+    log_milestone("merged", *through, context_.runtime.now() - pulled_at);
+  }
   merger_.end(round, moment());
   wake();
 }

@@ -2,6 +2,7 @@
 
 #include "partition/host/disk_watch.h"
 #include "partition/table/small_dimension.h"
+#include "window/definition/milestone.h"
 #include "window/source/pull.h"
 #include "window/source/survey.h"
 
@@ -81,7 +82,7 @@ Task<std::expected<std::vector<Result<PaneCache::Known>>, std::vector<PaneSetId>
   co_return sets;
 }
 
-Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find) {
+Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find, std::string_view step) {
   auto sets = co_await recall(request);
   if (!sets) co_return {.unknown = std::move(sets.error())};
   std::vector<PaneCache::Known> runnable;
@@ -104,7 +105,11 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find) {
       return runnable;
     });
   }
+  const bool is_seal = request.terms.purpose == PullTerms::Purpose::kSeal;
+  const std::optional<Timestamp> through = is_seal ? end_of(request.sets) : std::nullopt;
+  const Instant began = context_.runtime.now();
   PullPanes::Reply reply = co_await find(std::move(request), runnable);
+  if (through) log_milestone(step, *through, context_.runtime.now() - began);
   reply.sets.resize(runnable.size());
   for (size_t i = 0; i < sets->size(); ++i) {
     if (!(*sets)[i])
@@ -117,7 +122,7 @@ Task<PullPanes::Reply> PaneServer::answer(PullPanes request) {
   const PullTerms terms = request.terms;
   return partition::unless_disk_hangs(
       context_.runtime, context_.partitions, terms.table,
-      answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_)));
+      answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_), "answered"));
 }
 
 Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
@@ -130,7 +135,7 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
     return gather(context_, std::move(pull), std::move(asked.partitions), patience);
   };
   return partition::unless_disk_hangs(context_.runtime, context_.partitions, terms.table,
-                                      answer_with(std::move(request.pull), find));
+                                      answer_with(std::move(request.pull), find, "gathered"));
 }
 
 Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) {
