@@ -82,6 +82,7 @@ std::vector<const lsm::Tree*> Store::durable_trees() const {
 Snapshot Store::view(PartitionId partition) const {
   Snapshot view{partition,           records_.position(), header_,
                 records_.snapshot(), aside_.snapshot(),   change_log_.through(header_.change_count),
+                {},
                 dimensions_};
   for (const AttachedDimension& dimension : header_.colocated)
     view.colocated = view.colocated.with(dimension.id, colocated(dimension.id)->cache.state());

@@ -83,6 +83,10 @@ struct PartitionState {
   Timestamp restating_through = kEndOfTime;
   // Records before this are past retention too. They stay only for changes that have yet to be sent.
   Timestamp hidden_before = kBeginningOfTime;
+  // Mergers may have panes of the time before this. So a row that is saved or removed between the seal and
+  // this is in the log of open changes.
+  Timestamp read_mark = kBeginningOfTime;
+  consensus::Term doubted_in = 0;  // The last term that began with an election which may have lost entries.
 
   // Queries, writes and backups know no earlier record.
   Timestamp shown_from() const { return std::max(cutoff, hidden_before); }
@@ -112,6 +116,9 @@ struct ReadLevel {
   bool joins = false;
   Since<7> since_7;
   std::vector<TableId> dimensions;  // If there are any, that holds only for these.
+  Since<8> since_8;
+  // Waits until the partition has logged a read mark, or a seal, at least this late.
+  Timestamp read_through = kBeginningOfTime;
 
   std::vector<TableId> awaited_among(std::vector<TableId> small) const {
     std::erase_if(small, [this](TableId id) {
@@ -133,6 +140,8 @@ struct Snapshot {
   lsm::Snapshot records;
   lsm::Snapshot aside;  // Read it with AsideReader (partition/replica/aside.h).
   ChangeLog::Reader change_log;
+  // The changes between the seal and the read mark. It goes by positions in the log, and not by counts.
+  ChangeLog::Reader open_change_log;
   // Those that views join. Each of their changes that touches a record is in the change log.
   Dimensions dimensions;
   Dimensions colocated;  // All that are colocated, joined or not, for queries that keep no panes.

@@ -37,6 +37,23 @@ inline ChangePosition position_of(const partition::Snapshot& view) {
   return {view.header.change_count, view.header.restated};
 }
 
+// A place in one partition's log. It means the same on every replica.
+struct CutPosition {
+  uint64_t doubted_in = 0;  // As in PartitionState. Under another, the same index may name another entry.
+  uint64_t index = 0;
+  ChangePosition changes;
+
+  auto operator<=>(const CutPosition&) const = default;
+};
+
+// The place in each partition's log that some panes stand at. They have the records of their time that were
+// logged by then, and no others.
+using Cut = boost::container::flat_map<partition::PartitionId, CutPosition>;
+
+inline CutPosition cut_of(const partition::Snapshot& view) {
+  return {view.header.doubted_in, view.position, position_of(view)};
+}
+
 // The sealed panes that a merger has. A seal brings them, and its own panes, to one place in each log.
 struct HeldPanes {
   TimeRange range{kEndOfTime, kEndOfTime};
@@ -114,6 +131,51 @@ struct ChangesWanted {
   bool removed = false;  // The rows that they took away, and not those that they added.
 };
 
+// Panes that a merger has of time between its seal and the read mark.
+struct OpenPanes {
+  TimeRange range;
+  Cut cut;  // It has every partition.
+};
+
+// All the time after a merger's other panes.
+struct TailWanted {
+  Timestamp from;
+  Cut after;  // The merger has the records up to here. It has none of a partition that is left out.
+};
+
+// What a pull asks of the time that is not sealed. All panes of that time but the tail's are cut at multiples
+// of kLivePaneMax, since a merger may come to seal them, or to drop them, at any of those.
+struct OpenWanted {
+  std::vector<OpenPanes> held;  // Their deltas are wanted. They are in order, and leave no gap.
+  // Its base is wanted, in PanesFound::panes. It lies before ReadLevel::read_through.
+  TimeRange slice{kEndOfTime, kEndOfTime};
+  std::optional<TailWanted> tail;
+};
+
+// The deltas of OpenWanted::held are with those of the sealed panes, in ChangesFound.
+struct OpenFound {
+  // Adds that of other partitions.
+  void add(OpenFound other) {
+    partitions += other.partitions;
+    unknown_from = std::min(unknown_from, other.unknown_from);
+    std::ranges::move(other.tail, std::back_inserter(tail));
+    is_tail_refused |= other.is_tail_refused;
+    corrections += other.corrections;
+    stamp.add(other.stamp);
+  }
+
+  // How many it is of. A node that has yet to activate layout 8 passes on neither the question nor this.
+  uint32_t partitions = 0;
+  // The earliest time of the held panes that has changed in a way which no delta tells.
+  Timestamp unknown_from = kEndOfTime;
+  std::vector<PackedPane> tail;
+  bool is_tail_refused = false;  // Records after TailWanted::after cannot be told from the earlier ones.
+  // A digest of where each partition last corrected, erased or rejoined records of any window that ends
+  // after HeldPanes::range.
+  uint64_t corrections = 0;
+  DimensionStamp stamp;  // Of all time.
+};
+
 // One pane set's part in a pull.
 struct PanesWanted {
   PaneSetId set;
@@ -125,6 +187,8 @@ struct PanesWanted {
   HeldPanes held;  // With a seal, whose `range` may then be empty.
   // With kOnce, in place of the stored records. PanesFound::changes then has `marked` and `last`.
   std::optional<ChangesWanted> changes;
+  Since<8> since_8;
+  std::optional<OpenWanted> open;  // With a seal.
 };
 
 struct PanesFound {
@@ -133,6 +197,7 @@ struct PanesFound {
     for (const PackedPane& pane : panes) bytes += pane.cells.size();
     for (const PackedPane& pane : changes.deltas) bytes += pane.cells.size();
     for (const PackedPane& pane : changes.removed) bytes += pane.cells.size();
+    for (const PackedPane& pane : open.tail) bytes += pane.cells.size();
     return bytes;
   }
 
@@ -150,6 +215,7 @@ struct PanesFound {
     std::ranges::copy(other.receipts, std::back_inserter(receipts));
     receipts_honoured += other.receipts_honoured;
     changes.add(std::move(other.changes));
+    open.add(std::move(other.open));
   }
 
   std::vector<PackedPane> panes;
@@ -161,6 +227,8 @@ struct PanesFound {
   ChangesFound changes;           // With a seal. A refresh has only the positions of its snapshot.
   bool is_suspended = false;      // With is_too_much, if it is rather for lack of processors.
   Duration processor_time{};      // That the set has taken on the leaders, and no merger has been told of.
+  Since<8> since_8;
+  OpenFound open;  // If the pull asked for any.
 };
 
 // What all the sets of a pull have in common.
@@ -191,6 +259,7 @@ struct PullTerms {
   std::vector<NamedVersion> versions;  // With that.
   // With kSeal: those of a recent refresh. Leaders that still have its snapshots answer from them.
   std::optional<ChangePositions> refreshed_at;
+  std::optional<Cut> at;  // With kOnce and `as_of`: the very snapshots, since open panes are to be read.
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.
@@ -205,6 +274,8 @@ struct PullPanes {
     Timestamp cutoff = kBeginningOfTime;  // Records before this may be lacking.
     // False if a partition has logged a loss after the level's restatement, or lacks changes that are held.
     bool is_consistent = true;
+    Since<8> since_8;
+    Cut cut;  // With a seal: that of all its panes.
   };
 
   PullTerms terms;

@@ -69,7 +69,7 @@ class Collector {
       if (std::ranges::binary_search(asked, id) || (from_ == From::kLeaders && table->is_held_by(node, id)))
         message.partitions.push_back(id);
     }
-    for (const auto& [set, range, receipts, is_unprivileged, held, changes] : request_.sets) {
+    for (const auto& [set, range, receipts, is_unprivileged, held, changes, open] : request_.sets) {
       const bool is_new = request_.terms.purpose == PullTerms::Purpose::kOnce;
       PanesWanted& wanted = message.sets.emplace_back(set->id, is_new ? set->encoded : Bytes(), range);
       wanted.is_unprivileged = is_unprivileged;

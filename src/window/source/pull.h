@@ -13,6 +13,7 @@ struct Pull {
     bool is_unprivileged = false;  // These are as in PanesWanted.
     HeldPanes held;
     std::optional<ChangesWanted> changes;
+    std::optional<OpenWanted> open;
   };
 
   PullTerms terms;
@@ -27,6 +28,7 @@ struct Pulled {
   Timestamp cutoff = kBeginningOfTime;          // See PullPanes.
   bool is_consistent = true;
   size_t partitions = 0;  // That have answered.
+  Cut cut;                // See PullPanes.
 };
 
 // Counts each of `partitions` once, and asks again for just those that are missing until `patience` is over.
