@@ -84,7 +84,7 @@ class Download {
     std::vector<std::string> trees = partition::paths_of(table_->id, 0);
     for (size_t i = 0; i < trees.size(); ++i) trees[i] = fmt::format("{}/{}-{}", directory_, name, i);
     return std::make_unique<partition::Store>(context_.scheduler, trees, *table_,
-                                              std::make_shared<partition::ChangeLogPool>(runtime_.memory()),
+                                              std::make_shared<partition::ChangeLogPools>(runtime_.memory()),
                                               nullptr);
   }
 
@@ -111,7 +111,7 @@ class Download {
       for (const auto& [position, entry] : entries)
         store.follow(position, from_bytes<Entry>(entry), runtime_.now());
       if (!entries.empty()) log_[entries.back().first] = file;
-      store.change_log().clear();
+      store.clear_change_logs();
     }
     // The log lacks the entries that only attached or dropped a dimension.
     store.follow(image.position + 1, {.header = to_stored(header)}, runtime_.now());

@@ -1,5 +1,7 @@
 #include "partition/clock/timekeeper.h"
 
+#include "partition/clock/read_mark.h"
+
 namespace millrace::partition {
 
 Timekeeper::Timekeeper(ClockRecord record, Instant now)
@@ -38,6 +40,7 @@ void Timekeeper::advance(const Moment& moment) {
   restatements_.advance(moment);
   retention_.follow_views(moment.views);
   watermark_.advance(moment);
+  advance_read_mark(*record_, moment);
   retention_.advance(moment);
   record_time(moment);
 }

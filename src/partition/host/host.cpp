@@ -63,7 +63,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
           [&scheduler] { return scheduler.pressure(); }, [&scheduler] { return scheduler.is_stuck(); },
           [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
       group_commit_(router.runtime()),
-      change_logs_(std::make_shared<ChangeLogPool>(router.runtime().memory())),
+      change_logs_(std::make_shared<ChangeLogPools>(router.runtime().memory())),
       dimension_copies_(std::make_unique<DimensionCopies>(router)),
       poll_(router.rpc()),
       totals_(router.runtime().metrics()),

@@ -93,7 +93,7 @@ class Host {
   FeedScheduler::FinalsAreLate finals_are_late_;
   AdmissionQueue admission_queue_;
   GroupCommit group_commit_;
-  std::shared_ptr<ChangeLogPool> change_logs_;
+  std::shared_ptr<ChangeLogPools> change_logs_;
   std::unique_ptr<DimensionCopies> dimension_copies_;
   ClockPoll poll_;
   OutcomeTotals totals_;

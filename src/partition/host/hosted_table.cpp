@@ -33,7 +33,7 @@ size_t bytes_of(const WriteRows& request) {
 
 HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
                          lsm::ComponentTransport& transport, AdmissionQueue& admission_queue,
-                         GroupCommit& group_commit, std::shared_ptr<ChangeLogPool> change_logs,
+                         GroupCommit& group_commit, std::shared_ptr<ChangeLogPools> change_logs,
                          DimensionCopies& dimension_copies, ClockPoll& poll, OutcomeTotals& totals,
                          TablePtr table)
     : router_(router),

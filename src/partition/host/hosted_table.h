@@ -19,7 +19,7 @@ class HostedTable {
 
   HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
               lsm::ComponentTransport& transport, AdmissionQueue& admission_queue, GroupCommit& group_commit,
-              std::shared_ptr<ChangeLogPool> change_logs, DimensionCopies& dimension_copies, ClockPoll& poll,
+              std::shared_ptr<ChangeLogPools> change_logs, DimensionCopies& dimension_copies, ClockPoll& poll,
               OutcomeTotals& totals, TablePtr table);
   ~HostedTable();
 

@@ -128,7 +128,7 @@ void ColocatedLeaders::log(TableId id, const Entry& entry, std::vector<PendingOu
                         {.dimension = id, .nested = to_bytes(entry)},
                         std::move(outcomes),
                         std::move(committed)},
-                       {}, LateRows(kBeginningOfTime));
+                       {}, LateRows(kBeginningOfTime, kBeginningOfTime));
   if (dimension.is_pending()) start_rejoin(led);
 }
 
@@ -172,7 +172,7 @@ Task<> ColocatedLeaders::rejoin(Led& led) {
 void ColocatedLeaders::log_rejoin(Led& led, const RejoinSearch& search) {
   const std::optional<Batch> records = search.records();
   Metrics& metrics = partition_.context_.runtime.metrics();
-  LateRows late(partition_.header_.seal);
+  LateRows late = partition_.start_late_rows();
   const Timestamp expired_before = partition_.limits_at(partition_.context_.clock->time()).expired_before;
   if (records) {
     late.add_rejoined(led.id, *records, partition_.context_.table->event_time, expired_before);
@@ -183,7 +183,7 @@ void ColocatedLeaders::log_rejoin(Led& led, const RejoinSearch& search) {
   }
   // An entry's changes are of one dimension, or else of records.
   if (partition_.doubted_ || partition_.small_dimensions_.has_differences())
-    partition_.log_entry({partition_.group_.next_index()}, {}, LateRows(partition_.header_.seal));
+    partition_.log_entry({partition_.group_.next_index()}, {}, partition_.start_late_rows());
   attached(led.id)->pending_from = kEndOfTime;
   partition_.header_changed_ = true;
   partition_.log_entry({partition_.group_.next_index(),

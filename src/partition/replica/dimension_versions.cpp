@@ -89,12 +89,20 @@ void DimensionVersions::mark_differences(LoggedChanges& logged, Timestamp cutoff
   coalesce(logged.changes, kRangesMax);
 }
 
+void DimensionVersions::mark_open_differences(LoggedChanges& logged, TimeRange open) const {
+  if (differing_.size() == 1 && logged.empty()) logged.dimension = *differing_.begin();
+  for (const Change& difference : differences_) {
+    if (difference.times.overlaps(open)) logged.marked.push_back(lsm::intersection(difference.times, open));
+  }
+}
+
 void DimensionVersions::add_to(Snapshot& snapshot) const {
   const auto next = std::ranges::upper_bound(taken_, snapshot.position, {}, &Taken::from);
   if (next == taken_.begin()) return;
   for (const auto& [dimension, state] : std::prev(next)->states) {
     snapshot.dimensions = snapshot.dimensions.with(dimension, state);
     snapshot.change_log.join(dimension, state);
+    snapshot.open_change_log.join(dimension, state);
   }
 }
 

@@ -27,6 +27,8 @@ class DimensionVersions {
   // Whether the next entry must have changes, and adds them to those. `expired_before` is as in Change.
   bool has_differences() const { return !differences_.empty(); }
   void mark_differences(LoggedChanges& logged, Timestamp cutoff, Timestamp expired_before);
+  // Call it before that, for the changes between the seal and the read mark.
+  void mark_open_differences(LoggedChanges& logged, TimeRange open) const;
 
   // Gives a snapshot the versions that are logged in it.
   void add_to(Snapshot& snapshot) const;

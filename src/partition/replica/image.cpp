@@ -26,6 +26,8 @@ PartitionState transplanted(PartitionState saved, const PartitionState& present)
   saved.change_count = present.change_count;
   saved.last_loss = present.last_loss;
   saved.led_in = present.led_in;
+  saved.read_mark = present.read_mark;
+  saved.doubted_in = present.doubted_in;
   saved.erasures = present.erasures;
   for (DimensionVersion& version : saved.small_dimensions) version = version.as_restored();
   saved.rejoined = present.rejoined;

@@ -13,6 +13,8 @@ namespace {
 
 // Of one entry. A leader logs some thirty a second.
 constexpr size_t kBulkRows = 256;
+// Likewise. Beyond this, reading their time again costs less than logging them twice.
+constexpr size_t kBulkOpenRows = 4096;
 constexpr size_t kMarkedMax = 8;
 constexpr size_t kRemovedTimesMax = 64;
 
@@ -61,18 +63,18 @@ std::vector<Timestamp> times_in(const Column& times, TimeRange within) {
 void LateRows::add(const Batch& added, const Batch& removed, uint32_t event_time) {
   for (const Batch* batch : {&added, &removed}) {
     const auto times = batch->columns[event_time].as<int64_t>();
-    for (const uint32_t row : lsm::rows_within(times, {.end = seal_}))
-      rows_.push_back({nullptr, 0, row, timestamp(times[row]), batch, batch == &removed});
+    for (const uint32_t row : lsm::rows_within(times, {.end = read_mark_}))
+      add({nullptr, 0, row, timestamp(times[row]), batch, batch == &removed});
   }
 }
 
 void LateRows::add(const Part& part) {
   const Write& write = *part.write;
-  if (write.earliest >= seal_) return;
+  if (write.earliest >= read_mark_) return;
   const auto times = write.rows.times();
   for (const uint32_t row : part.rows) {
-    if (times[row] < micros(seal_) && write.outcomes.of_rows[row] == Outcome::kSaved)
-      rows_.push_back({&write, part.frame, row - write.rows.first_row(part.frame), timestamp(times[row])});
+    if (times[row] < micros(read_mark_) && write.outcomes.of_rows[row] == Outcome::kSaved)
+      add({&write, part.frame, row - write.rows.first_row(part.frame), timestamp(times[row])});
   }
 }
 
@@ -81,21 +83,23 @@ void LateRows::add_rejoined(TableId dimension, const Batch& records, uint32_t ev
   if (records.rows == 0) return;
   expired_before_ = expired_before;
   const Column& times = records.columns[event_time];
-  // Open panes are read again for these, so theirs are not joined with the others.
+  // A tail is read again for these, so theirs are not joined with the others.
   std::vector<TimeRange> ranges = ranges_of(times_in(times, {.end = seal_}), kMarkedMax);
   std::ranges::copy(ranges_of(times_in(times, {.begin = seal_}), kMarkedMax), std::back_inserter(ranges));
   rejoined_ = {dimension, std::move(ranges), records.take(lsm::rows_within(times, {.end = seal_})),
-               event_time};
+               event_time, records.take(lsm::rows_within(times, {seal_, read_mark_}))};
 }
 
 void LateRows::add_rejoined(TableId dimension, TimeRange times, Timestamp expired_before) {
   expired_before_ = expired_before;
   rejoined_ = {dimension, {times}};
+  if (const TimeRange open = lsm::intersection(times, {seal_, read_mark_}); !lsm::is_empty(open))
+    open_marked_.push_back(open);
 }
 
 // Each replica takes the rows for the removed ones too.
 LoggedChanges LateRows::logged_rejoin(uint64_t count, Timestamp kept_from) const {
-  const auto& [dimension, ranges, sealed, event_time] = *rejoined_;
+  const auto& [dimension, ranges, sealed, event_time, open] = *rejoined_;
   LoggedChanges logged{
       .count = count, .seal = seal_, .extent = lsm::kNoTime, .dimension = dimension, .rejoined = ranges};
   if (sealed) {
@@ -125,12 +129,14 @@ void LateRows::add_erased(Batch removed, uint32_t event_time, std::span<const Ti
   for (const TimeRange times : marked) {
     if (const TimeRange some = lsm::intersection(times, sealed); !lsm::is_empty(some))
       marked_.push_back(some);
+    if (const TimeRange some = lsm::intersection(times, {seal_, read_mark_}); !lsm::is_empty(some))
+      open_marked_.push_back(some);
   }
   if (removed.rows == 0) return;
   erased_ = std::make_shared<Batch>(std::move(removed));
   const auto times = erased_->columns[event_time].as<int64_t>();
-  for (const uint32_t row : lsm::rows_within(times, sealed))
-    rows_.push_back({nullptr, 0, row, timestamp(times[row]), erased_.get(), true});
+  for (const uint32_t row : lsm::rows_within(times, {std::min(cutoff, seal_), read_mark_}))
+    add({nullptr, 0, row, timestamp(times[row]), erased_.get(), true});
 }
 
 Timestamp LateRows::earliest() const {
@@ -140,24 +146,15 @@ Timestamp LateRows::earliest() const {
   return std::max(time, expired_before_);
 }
 
-LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Timestamp needed_from,
-                               bool room_for_older) const {
-  if (rejoined_) return logged_rejoin(count, room_for_older ? kBeginningOfTime : needed_from);
-  const auto is_older = [&](const Row& row) { return row.time < needed_from; };
-  const bool keeps_older =
-      room_for_older && (erased_ || size_t(std::ranges::count_if(rows_, is_older)) <= kBulkRows);
-
-  LoggedChanges logged{count, seal_, lsm::kNoTime};
-  std::vector<Timestamp> times;
-  times.reserve(rows_.size());
+void LateRows::put(std::span<const Row> rows, std::span<const Type> types, Timestamp kept_from,
+                   LoggedChanges& logged) {
   std::vector<Timestamp> left_out;
   BatchBuilder kept(types);
   BatchBuilder removed(types);
   std::vector<Timestamp> removed_times;
   BorrowedRow record;
-  for (const Row& row : rows_) {
-    times.push_back(row.time);
-    if (!keeps_older && is_older(row)) {
+  for (const Row& row : rows) {
+    if (row.time < kept_from) {
       left_out.push_back(row.time);
       continue;
     }
@@ -175,6 +172,24 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
     logged.extent = lsm::hull(logged.extent, {row.time, row.time + 1us});
   }
   if (kept.size() > 0) logged.rows = to_bytes(kept.view());
+  logged.marked = ranges_of(left_out, kMarkedMax);
+  if (removed.size() > 0) logged.removed = to_bytes(removed.view());
+  logged.removed_times = ranges_of(removed_times, kRemovedTimesMax);
+}
+
+LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Timestamp needed_from,
+                               bool room_for_older) const {
+  if (rejoined_) return logged_rejoin(count, room_for_older ? kBeginningOfTime : needed_from);
+  const auto is_older = [&](const Row& row) { return row.time < needed_from; };
+  const bool keeps_older =
+      room_for_older && (erased_ || size_t(std::ranges::count_if(rows_, is_older)) <= kBulkRows);
+
+  LoggedChanges logged{count, seal_, lsm::kNoTime};
+  put(rows_, types, keeps_older ? kBeginningOfTime : needed_from, logged);
+  logged.marked.insert(logged.marked.end(), marked_.begin(), marked_.end());
+  std::vector<Timestamp> times;
+  times.reserve(rows_.size());
+  for (const Row& row : rows_) times.push_back(row.time);
   logged.changes = changes_at(times, seal_);
   for (const TimeRange some : marked_) logged.changes.push_back({some, seal_});
   for (Change& change : logged.changes) change.expired_before = expired_before_;
@@ -182,10 +197,21 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
   if (!marked_.empty() || std::ranges::any_of(rows_, &Row::is_removed)) {
     for (Change& change : logged.changes) change.removes = true;
   }
-  logged.marked = ranges_of(left_out, kMarkedMax);
-  logged.marked.insert(logged.marked.end(), marked_.begin(), marked_.end());
-  if (removed.size() > 0) logged.removed = to_bytes(removed.view());
-  logged.removed_times = ranges_of(removed_times, kRemovedTimesMax);
+  return logged;
+}
+
+LoggedChanges LateRows::logged_open(std::span<const Type> types) const {
+  LoggedChanges logged{.seal = seal_, .extent = lsm::kNoTime};
+  if (rejoined_) logged.dimension = rejoined_->dimension;
+  if (rejoined_ && rejoined_->open.rows > 0) {
+    const Column& times = rejoined_->open.columns[rejoined_->event_time];
+    logged.rows = to_bytes(rejoined_->open);
+    logged.extent = lsm::extent_of(times);
+    logged.removed_times = ranges_of(times_in(times, {}), kRemovedTimesMax);
+  } else if (!open_rows_.empty()) {
+    put(open_rows_, types, erased_ || open_rows_.size() <= kBulkOpenRows ? seal_ : read_mark_, logged);
+  }
+  logged.marked.insert(logged.marked.end(), open_marked_.begin(), open_marked_.end());
   return logged;
 }
 

@@ -1,4 +1,4 @@
-// Finds the rows of a log entry that are saved or removed behind the seal.
+// Finds the rows of a log entry that are saved or removed behind the seal, or else behind the read mark.
 #pragma once
 
 #include "partition/replica/write.h"
@@ -8,7 +8,7 @@ namespace millrace::partition {
 
 class LateRows {
  public:
-  explicit LateRows(Timestamp seal) : seal_(seal) {}
+  LateRows(Timestamp seal, Timestamp read_mark) : seal_(seal), read_mark_(std::max(seal, read_mark)) {}
 
   // The part's rows have their outcomes. Its Write must outlive this.
   void add(const Part& part);
@@ -23,6 +23,7 @@ class LateRows {
   // `expired_before` is as in Change.
   void add_erased(Batch removed, uint32_t event_time, std::span<const TimeRange> marked, Timestamp cutoff,
                   Timestamp expired_before);
+  // This and the next two leave out the rows between the seal and the read mark.
   bool empty() const { return rows_.empty() && marked_.empty() && !rejoined_; }
   // As Change::holds_from().
   Timestamp earliest() const;
@@ -31,6 +32,8 @@ class LateRows {
   // load, or if there is no `room_for_older`.
   LoggedChanges logged(uint64_t count, std::span<const Type> types, Timestamp needed_from,
                        bool room_for_older) const;
+  // Those rows. They are only marked if they are a bulk load.
+  LoggedChanges logged_open(std::span<const Type> types) const;
 
  private:
   struct Row {
@@ -47,15 +50,24 @@ class LateRows {
     std::vector<TimeRange> times;
     std::optional<Batch> sealed;
     uint32_t event_time = 0;
+    Batch open;  // With `sealed`.
   };
+
+  void add(const Row& row) { (row.time < seal_ ? rows_ : open_rows_).push_back(row); }
+  // Gives `logged` the rows from `kept_from` on, and marks the others.
+  static void put(std::span<const Row> rows, std::span<const Type> types, Timestamp kept_from,
+                  LoggedChanges& logged);
 
   LoggedChanges logged_rejoin(uint64_t count, Timestamp kept_from) const;
 
   Timestamp seal_;
+  Timestamp read_mark_;
   std::vector<Row> rows_;
+  std::vector<Row> open_rows_;
   std::optional<Rejoined> rejoined_;
   std::shared_ptr<const Batch> erased_;
   std::vector<TimeRange> marked_;
+  std::vector<TimeRange> open_marked_;
   Timestamp expired_before_ = kBeginningOfTime;
 };
 

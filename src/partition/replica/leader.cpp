@@ -47,6 +47,14 @@ void set_aside(const Part& part, const Eraser& eraser, AsideWriter& aside) {
   }
 }
 
+// An entry names no layout, so each replica fills in Change::dimension.
+Bytes encoded(const LoggedChanges& logged) {
+  Buffer out;
+  out.set_layout(kUnmarkedLayout);
+  encode(out, logged);
+  return out.share();
+}
+
 Timestamp time_without_leaps(const ClockReading& clock) { return clock.confirmed_time + clock.set_back; }
 
 }  // namespace
@@ -68,6 +76,7 @@ Leader::Leader(TableContext& context, consensus::Group& group, Store& store, Col
   header_.changes = {};
   header_.rejoined = {};
   if (group.term() < header_.led_in + consensus::kTermsSkippedInDoubt) header_.led_in = group.term();
+  if (is_in_doubt()) header_.doubted_in = group.term();
   follow_table();
 }
 
@@ -149,6 +158,8 @@ void Leader::follow_clock() {
       if (!marks.restatements.losses.empty()) header.last_loss = marks.restatements.losses.back().number;
     });
   }
+  if (marks.read_mark > header_.read_mark)
+    amend([&](PartitionState& header) { header.read_mark = marks.read_mark; });
   // A change of a dimension that was taken in open time must take effect in it.
   const bool awaits_dimension = context_.table->options.allowed_lateness &&
                                 TimeRange{header_.seal, marks.seal()}.contains(colocated_->pending_from());
@@ -245,7 +256,7 @@ std::optional<consensus::LogIndex> Leader::follow_small_dimensions(std::span<con
 
 // Every row of a small dimension is a change, since its copies are told apart by their count of those.
 LateRows Leader::start_late_rows() const {
-  return LateRows(is_small_dimension(*context_.table) ? kEndOfTime : header_.seal);
+  return LateRows(is_small_dimension(*context_.table) ? kEndOfTime : header_.seal, header_.read_mark);
 }
 
 Timestamp Leader::needed_by_views_from() const {
@@ -267,11 +278,15 @@ Bytes Leader::note_changes(const LateRows& late) {
   }
   small_dimensions_.mark_differences(logged, header_.cutoff,
                                      limits_at(context_.clock->time()).expired_before);
-  // An entry names no layout, so each replica fills in Change::dimension.
-  Buffer out;
-  out.set_layout(kUnmarkedLayout);
-  encode(out, logged);
-  return out.share();
+  return encoded(logged);
+}
+
+// Returns Entry::open_changes. Call it before note_changes().
+Bytes Leader::note_open_changes(const LateRows& late) const {
+  if (header_.read_mark <= header_.seal) return {};
+  LoggedChanges logged = late.logged_open(store_.records().shape().types);
+  small_dimensions_.mark_open_differences(logged, {header_.seal, header_.read_mark});
+  return logged.empty() ? Bytes() : encoded(logged);
 }
 
 void Leader::propose() {
@@ -399,6 +414,7 @@ AsideWriter Leader::start_aside(ClusterTime time) {
 void Leader::log_entry(Proposal proposal, const Bytes& records, const LateRows& late) {
   if (proposal.pending_outcome_sets.empty() && !header_changed_) return;
   Entry& entry = proposal.entry;
+  entry.open_changes = note_open_changes(late);
   entry.changes = note_changes(late);
   proposal.earliest_change = late.earliest();
   if (header_changed_) write_memory_.forget_old();

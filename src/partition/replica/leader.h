@@ -29,7 +29,7 @@ struct TableContext {
   lsm::ComponentTransport& transport;
   AdmissionQueue& admission_queue;
   GroupCommit& group_commit;
-  std::shared_ptr<ChangeLogPool> change_logs;
+  std::shared_ptr<ChangeLogPools> change_logs;
   DimensionCopies& dimension_copies;
   TablePtr table;
   std::shared_ptr<ClockFollower> clock;
@@ -125,6 +125,7 @@ class Leader {
   void log_entry(Proposal proposal, const Bytes& records, const LateRows& late);
   LateRows start_late_rows() const;
   Bytes note_changes(const LateRows& late);
+  Bytes note_open_changes(const LateRows& late) const;
   std::vector<Part> take_waiting();
   Bytes admit(consensus::LogIndex index, std::span<const Part> parts, const Limits& limits);
   // Turns verdicts into outcomes. Returns false if any row is to be set aside.

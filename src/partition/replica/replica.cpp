@@ -54,7 +54,7 @@ void Replica::follow_clock() {
   // A full follower is sent no entries while the others have room, so only the clock tells it the cutoff.
   if (!leader_ && !installing_ && !context_.scheduler.has_disk_room())
     store_.expire_before(context_.clock->reading().marks.kept_from());
-  store_.change_log().trim(context_.runtime.now());
+  store_.trim_change_logs(context_.runtime.now());
   maintain_dimensions();
   if (!leader_) return;
   leader_->follow_clock();
@@ -116,7 +116,7 @@ bool Replica::may_rest(Timestamp due) {
 void Replica::set_resting(bool rests) {
   group_->set_may_rest(rests);
   // Only views read it, and it is trimmed as the clock goes.
-  if (rests) store_.change_log().clear();
+  if (rests) store_.clear_change_logs();
 }
 
 void Replica::follow_settling() {
@@ -181,10 +181,11 @@ Task<std::optional<Snapshot>> Replica::read(TableId table, ReadLevel level, Inst
     const PartitionState& header = (store != nullptr ? *store : store_).header();
     if (store != nullptr && store_.knows_dimensions() && (!level.joins || has_joined_colocated()) &&
         header.seal >= level.sealed_through && header.restated >= level.restated &&
-        header.fence >= level.fence && header.epoch >= level.epoch &&
+        std::max(header.seal, header.read_mark) >= level.read_through && header.fence >= level.fence && header.epoch >= level.epoch &&
         header.retention_epoch >= level.retention_epoch && leading_.last_command >= *joined_at) {
       Snapshot view = store->view(partition_);
       if (store == &store_) leader_->small_dimensions().add_to(view);
+      view.header.doubted_in = leader_->header().doubted_in;  // It may have yet to log that.
       view.last_loss = leading_.last_loss;
       view.through_last_change = leading_;
       view.through_last_change.last_command = last_change_;

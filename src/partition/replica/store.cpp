@@ -19,12 +19,25 @@ lsm::SameRecord same_record_in(const TableDef& table) {
       std::make_shared<const format::MovedFields>(table.schema, *table.options.column_of_fields()));
 }
 
+LoggedChanges decode_changes(const Bytes& changes) {
+  Reader in(changes, kUnmarkedLayout);  // In an entry of 0.5.1, an unused time may follow them.
+  return changes.empty() ? LoggedChanges() : decode<LoggedChanges>(in);
+}
+
 PartitionState header_in(const Bytes& manifest) {
   const Bytes note = lsm::decode_meta(manifest).checkpoint.durable.note;
   return note.empty() ? PartitionState() : from_stored<PartitionState>(note);
 }
 
 }  // namespace
+
+void Entry::encode(Buffer& out) const {
+  using millrace::encode;
+  for (const Bytes* part : {&header, &records, &aside, &changes}) encode(out, *part);
+  encode(out, dimension);
+  encode(out, nested);
+  if (!open_changes.empty()) encode(out, open_changes);
+}
 
 // Up to layout 5, an entry ends before its changes.
 Entry Entry::decode(Reader& in) {
@@ -34,11 +47,12 @@ Entry Entry::decode(Reader& in) {
   entry.changes = decode<Bytes>(in);
   entry.dimension = decode<TableId>(in);
   entry.nested = decode<Bytes>(in);
+  if (in.remaining() > 0) entry.open_changes = decode<Bytes>(in);
   return entry;
 }
 
 Store::Store(lsm::Scheduler& scheduler, const std::vector<std::string>& directories, const TableDef& table,
-             std::shared_ptr<ChangeLogPool> change_logs, const lsm::OnDamage& on_damage)
+             std::shared_ptr<ChangeLogPools> change_logs, const lsm::OnDamage& on_damage)
     : scheduler_(scheduler),
       directory_(directories[0]),
       change_logs_(change_logs),
@@ -48,7 +62,8 @@ Store::Store(lsm::Scheduler& scheduler, const std::vector<std::string>& director
                 table.valid_from.has_value()},
                on_damage),
       aside_(scheduler, directories[1], aside_shape(table), on_damage),
-      change_log_(std::move(change_logs)) {
+      change_log_({change_logs, &change_logs->sealed}),
+      open_change_log_({change_logs, &change_logs->open}) {
   take_up_header();
   if (!table.valid_from && !records_.damaged()) discard_unattached_files();
   refresh_dimensions();
@@ -82,11 +97,22 @@ std::vector<const lsm::Tree*> Store::durable_trees() const {
 Snapshot Store::view(PartitionId partition) const {
   Snapshot view{partition,           records_.position(), header_,
                 records_.snapshot(), aside_.snapshot(),   change_log_.through(header_.change_count),
-                {},
+                open_change_log_.through(records_.position()),
                 dimensions_};
+  if (logged_through_ != view.position) view.open_change_log = {};
   for (const AttachedDimension& dimension : header_.colocated)
     view.colocated = view.colocated.with(dimension.id, colocated(dimension.id)->cache.state());
   return view;
+}
+
+void Store::trim_change_logs(Instant now) {
+  change_log_.trim(now);
+  open_change_log_.trim(now);
+}
+
+void Store::clear_change_logs() {
+  change_log_.clear();
+  open_change_log_.clear();
 }
 
 void Store::widen(const TableDef& table) {
@@ -112,10 +138,12 @@ struct Store::Effect {
   Bytes note;   // The stored state after it.
   std::optional<PartitionState> header;  // The same, if that is at hand.
   LoggedChanges changes;
+  lsm::Position follows = 0;  // Where the records stood before it.
 };
 
 void Store::commit(lsm::Position position, const Entry& entry, Instant now) {
   Effect effect = effect_of(position, entry);
+  effect.follows = records_.position();
   records_.commit(position, effect.note);
   aside_.commit_encoded(position, entry.aside.view());
   conclude(position, entry, std::move(effect), true, now);
@@ -123,37 +151,53 @@ void Store::commit(lsm::Position position, const Entry& entry, Instant now) {
 
 void Store::follow(lsm::Position position, const Entry& entry, Instant now) {
   Effect effect = effect_of(position, entry);
+  effect.follows = records_.position();
   records_.defer(position, entry.records.view(), effect.note);
   aside_.defer(position, entry.aside.view());
   conclude(position, entry, std::move(effect), false, now);
 }
 
 void Store::conclude(lsm::Position position, const Entry& entry, Effect effect, bool is_staged, Instant now) {
-  const std::optional<Dimensions> before = !entry.changes.empty() && effect.is_new && knows_dimensions()
-                                               ? std::optional(dimensions_)
-                                               : std::nullopt;
+  const bool has_changes = !entry.changes.empty() || !entry.open_changes.empty();
+  const std::optional<Dimensions> before =
+      has_changes && effect.is_new && knows_dimensions() ? std::optional(dimensions_) : std::nullopt;
+  const uint64_t count_before = header_.change_count;
   const uint32_t last = header_.changes.last();
   const bool had_pending = header_.has_pending();
   if (!entry.header.empty())
     adopt(effect.is_new && effect.header ? std::move(*effect.header) : noted_header());
   for (const auto& [id, dimension] : colocated_) dimension->apply(position, entry, is_staged, now);
   refresh_dimensions();
-  if (entry.changes.empty()) return;
-  if (!before || !knows_dimensions()) return change_log_.clear();
 
-  LoggedChanges& logged = effect.changes;
+  if (effect.follows != logged_through_) open_change_log_.restart(effect.follows);
+  logged_through_ = records_.position();
+  if (!entry.open_changes.empty() && effect.is_new) {
+    LoggedChanges open = decode_changes(entry.open_changes);
+    open.count = position;
+    log_changes(open_change_log_, std::move(open), before, now, UINT32_MAX);
+  }
+  if (!effect.is_new || header_.change_count == count_before) return;
+  if (entry.changes.empty()) return change_log_.restart(header_.change_count);
+  if (effect.changes.count != count_before + 1) change_log_.restart(effect.changes.count - 1);
+  log_changes(change_log_, std::move(effect.changes), before, now,
+              had_pending ? std::max(last, header_.restated) : last);
+}
+
+// `before` are the dimensions before the entry, if they are known.
+void Store::log_changes(ChangeLog& log, LoggedChanges logged, const std::optional<Dimensions>& before,
+                        Instant now, uint32_t previous) const {
+  if (!before || !knows_dimensions()) return log.restart(logged.count);
   if (logged.dimension != 0) logged.removed = logged.rows;
   logged.removed_dimensions = logged.dimension != 0
                                   ? dimensions_.with(logged.dimension, before->find(logged.dimension))
                                   : dimensions_;
   logged.dimensions = dimensions_;
-  change_log_.add(std::move(logged), now, had_pending ? std::max(last, header_.restated) : last);
+  log.add(std::move(logged), now, previous);
 }
 
 Store::Effect Store::effect_of(lsm::Position position, const Entry& entry) const {
   const bool is_new = position > records_.position();
-  Reader changes(entry.changes, kUnmarkedLayout);  // In an entry of 0.5.1, an unused time may follow them.
-  auto logged = entry.changes.empty() ? LoggedChanges() : decode<LoggedChanges>(changes);
+  LoggedChanges logged = decode_changes(entry.changes);
   if (entry.header.empty()) return {is_new, records_.note(), {}, std::move(logged)};
   // The header is kept, and would pin the whole message.
   if (entry.changes.empty() && header_.changes.entries.empty() && header_.rejoined.entries.empty())
@@ -178,8 +222,9 @@ PartitionState Store::noted_header() const {
 
 void Store::take_up_header() {
   header_ = {};
-  change_log_.clear();
   adopt(noted_header());
+  change_log_.restart(header_.change_count);
+  open_change_log_.restart(logged_through_ = records_.position());
   for (const auto& [id, dimension] : colocated_) dimension->rows.take_up_header();
 }
 

@@ -23,24 +23,30 @@ struct Entry {
   // A colocated dimension and an Entry for its own Store, or zero and nothing.
   TableId dimension = 0;
   Bytes nested;
+  // As `changes`, between the seal and the read mark. If there are none it takes no bytes, as before layout 8.
+  Bytes open_changes;
 
   // Otherwise a backup can do without it.
   bool changes_rows() const { return !records.empty() || !aside.empty() || !nested.empty(); }
 
+  void encode(Buffer& out) const;
   static Entry decode(Reader& in);
 };
 
 class Store {
  public:
   Store(lsm::Scheduler& scheduler, const std::vector<std::string>& directories, const TableDef& table,
-        std::shared_ptr<ChangeLogPool> change_logs, const lsm::OnDamage& on_damage);
+        std::shared_ptr<ChangeLogPools> change_logs, const lsm::OnDamage& on_damage);
   ~Store();
 
   lsm::Tree& records() { return records_; }
   const lsm::Tree& records() const { return records_; }
   const lsm::Tree& aside() const { return aside_; }
   const PartitionState& header() const { return header_; }
-  ChangeLog& change_log() { return change_log_; }
+  const ChangeLog& change_log() const { return change_log_; }
+  // These two are as in ChangeLog, for both.
+  void trim_change_logs(Instant now);
+  void clear_change_logs();
   bool damaged() const;
   Snapshot view(PartitionId partition) const;
 
@@ -94,6 +100,8 @@ class Store {
   struct Effect;
   Effect effect_of(lsm::Position position, const Entry& entry) const;
   void conclude(lsm::Position position, const Entry& entry, Effect effect, bool is_staged, Instant now);
+  void log_changes(ChangeLog& log, LoggedChanges logged, const std::optional<Dimensions>& before, Instant now,
+                   uint32_t previous) const;
   PartitionState noted_header() const;
   // From the trees, whose contents are new. The colocated dimensions' too.
   void take_up_header();
@@ -107,12 +115,14 @@ class Store {
 
   lsm::Scheduler& scheduler_;
   std::string directory_;
-  std::shared_ptr<ChangeLogPool> change_logs_;
+  std::shared_ptr<ChangeLogPools> change_logs_;
   lsm::OnDamage on_damage_;
   lsm::Tree records_;
   lsm::Tree aside_;
   PartitionState header_;
   ChangeLog change_log_;
+  ChangeLog open_change_log_;
+  lsm::Position logged_through_ = 0;  // The last entry that those have been told of.
   std::map<TableId, std::unique_ptr<ColocatedStore>> colocated_;
   bool is_in_step_ = true;  // Whether those are at the position of `records_`.
   Dimensions dimensions_;   // As in Snapshot.

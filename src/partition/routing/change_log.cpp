@@ -26,11 +26,11 @@ Batch LoggedChanges::decode_removed(std::span<const Type> types) const {
 std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wanted,
                                                     const std::set<TableId>* only) const {
   if (count == through_) return ChangedRows();
-  if (count > through_ || !shared_) return std::nullopt;
+  if (count > through_ || count < whole_after_) return std::nullopt;
+  if (!shared_) return ChangedRows();
   const std::scoped_lock lock(shared_->mutex);
+  if (count < shared_->forgotten_through) return std::nullopt;
   const std::deque<Kept>& entries = shared_->entries;
-  if (entries.empty() || entries.front().changes.count > count + 1 || entries.back().changes.count < through_)
-    return std::nullopt;
 
   std::map<Dimensions, Dimensions> widened;  // So that equal ones stay equal.
   const auto joined = [&](LoggedChanges changes) {
@@ -44,8 +44,10 @@ std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wa
     return changes;
   };
   ChangedRows found;
-  for (uint64_t next = count + 1; next <= through_; ++next) {
-    const LoggedChanges& changes = entries[next - entries.front().changes.count].changes;
+  const auto count_of = [](const Kept& kept) { return kept.changes.count; };
+  for (auto next = std::ranges::upper_bound(entries, count, {}, count_of);
+       next != entries.end() && count_of(*next) <= through_; ++next) {
+    const LoggedChanges& changes = next->changes;
     if (only != nullptr && changes.dimension != 0 && !only->contains(changes.dimension)) continue;
     if (!changes.rows.empty() && changes.extent.overlaps(wanted)) found.logged.push_back(joined(changes));
     if (std::ranges::any_of(changes.removed_times, [&](TimeRange times) { return times.overlaps(wanted); }))
@@ -74,8 +76,12 @@ std::optional<uint64_t> ChangeLog::Reader::count_at(uint32_t restatement) const 
   return std::nullopt;
 }
 
+void ChangeLog::restart(uint64_t count) {
+  clear();
+  whole_after_ = count;
+}
+
 void ChangeLog::add(LoggedChanges changes, Instant now, uint32_t previous) {
-  if (shared_ && shared_->entries.back().changes.count + 1 != changes.count) clear();
   if (!shared_) shared_ = std::make_shared<Shared>();
   changes.rows = Bytes::copy_of(changes.rows.view());  // Or it would pin the whole entry.
   changes.removed = Bytes::copy_of(changes.removed.view());
@@ -94,11 +100,13 @@ void ChangeLog::trim(Instant now) {
     if (shared_->entries.size() == 1) return clear();
     set_bytes(bytes_ - shared_->entries.front().bytes());
     const std::scoped_lock lock(shared_->mutex);
+    shared_->forgotten_through = whole_after_ = shared_->entries.front().changes.count;
     shared_->entries.pop_front();
   }
 }
 
 void ChangeLog::clear() {
+  if (shared_) whole_after_ = shared_->entries.back().changes.count;
   shared_.reset();
   set_bytes(0);
 }
@@ -107,6 +115,7 @@ ChangeLog::Reader ChangeLog::through(uint64_t count) const {
   Reader reader;
   reader.shared_ = shared_;
   reader.through_ = count;
+  reader.whole_after_ = whole_after_;
   return reader;
 }
 

@@ -1,8 +1,10 @@
-// The rows that a partition has lately saved or removed behind its seal, so that panes can take them in
-// without a scan.
+// The rows that a partition has lately saved or removed in time that mergers have read, so that panes can take
+// them in without a scan.
 //
-// Every replica keeps one in memory, so a new leader has it too. It is only a shortcut: the rows are in the
-// tree like any others, and PartitionState::changes has their times.
+// Every replica keeps two in memory, so a new leader has them too. One has the changes behind the seal,
+// numbered by PartitionState::change_count. The other has the open ones, between the seal and the read mark,
+// numbered by their positions in the partition's log. Both are only shortcuts: the rows are in the tree like
+// any others.
 #pragma once
 
 #include <deque>
@@ -20,8 +22,9 @@ struct LoggedChanges {
   // The rows, with NULL in the columns of `types` that have been added since. Not for the event loop.
   Batch decode_rows(std::span<const Type> types) const;
   Batch decode_removed(std::span<const Type> types) const;
+  bool empty() const { return rows.empty() && removed.empty() && marked.empty(); }
 
-  uint64_t count = 0;  // PartitionState::change_count after it.
+  uint64_t count = 0;  // Its number in its change log.
   Timestamp seal;
   TimeRange extent;               // Of `rows`.
   Bytes rows;                     // An encoded Batch, or nothing.
@@ -56,6 +59,14 @@ struct ChangeLogPool {
   size_t logs = 0;  // That hold anything.
 };
 
+// A flood of stragglers must not push out late rows, whose loss costs a scan of whole windows.
+struct ChangeLogPools {
+  explicit ChangeLogPools(MemoryBudget& memory) : sealed(memory), open(memory) {}
+
+  ChangeLogPool sealed;
+  ChangeLogPool open;
+};
+
 class ChangeLog {
   struct Shared;
 
@@ -66,8 +77,8 @@ class ChangeLog {
   // The log as of one snapshot. Safe on any thread.
   class Reader {
    public:
-    // The changes to `wanted` by the entries after that PartitionState::change_count. Nothing if the log does
-    // not reach back that far. With `only`, the changes of other dimensions are left out, and it reaches back
+    // The changes to `wanted` by the entries after that number. Nothing if the log does not reach back that
+    // far. With `only`, the changes of other dimensions are left out, and it reaches back
     // only to when views began to join these.
     std::optional<ChangedRows> after(uint64_t count, TimeRange wanted = {},
                                      const std::set<TableId>* only = nullptr) const;
@@ -82,6 +93,7 @@ class ChangeLog {
 
     std::shared_ptr<Shared> shared_;
     uint64_t through_ = 0;
+    uint64_t whole_after_ = 0;
     std::vector<std::pair<TableId, DimensionPtr>> joined_;
   };
 
@@ -89,8 +101,9 @@ class ChangeLog {
   ChangeLog(const ChangeLog&) = delete;
   ~ChangeLog() { clear(); }
 
-  // If `changes` does not follow the last one, those before it are forgotten. The change before it belongs to
-  // the restatement `previous`.
+  // Forgets all. It will be given every entry after that number.
+  void restart(uint64_t count);
+  // Their numbers rise. The change before it belongs to the restatement `previous`.
   void add(LoggedChanges changes, Instant now, uint32_t previous = UINT32_MAX);
   // Forgets what is old, and what is beyond this log's share of a full pool.
   void trim(Instant now);
@@ -114,7 +127,8 @@ class ChangeLog {
 
   struct Shared {
     std::mutex mutex;
-    std::deque<Kept> entries;  // With consecutive counts. Only the event loop changes them.
+    std::deque<Kept> entries;  // Only the event loop changes these.
+    uint64_t forgotten_through = 0;
   };
 
   bool is_beyond(size_t pool_bytes) const;
@@ -123,6 +137,7 @@ class ChangeLog {
   std::shared_ptr<ChangeLogPool> pool_;
   std::shared_ptr<Shared> shared_;  // Null while it is empty.
   size_t bytes_ = 0;
+  uint64_t whole_after_ = 0;  // It has every entry after this number.
 };
 
 }  // namespace millrace::partition

@@ -83,6 +83,7 @@ class ChangeLogs : public testing::Test {
 };
 
 TEST_F(ChangeLogs, AReaderGetsTheEntriesOfItsSnapshotOrNothing) {
+  log_.restart(2);
   for (uint64_t count = 3; count <= 5; ++count) log_.add(entry(count), {});
   const ChangeLog::Reader reader = log_.through(5);
   log_.add(entry(6), {});
@@ -92,9 +93,28 @@ TEST_F(ChangeLogs, AReaderGetsTheEntriesOfItsSnapshotOrNothing) {
   EXPECT_FALSE(reader.after(1));
   EXPECT_FALSE(reader.after(6));
 
+  log_.restart(8);
   log_.add(entry(9), {});
   EXPECT_FALSE(log_.through(9).after(6));
   EXPECT_EQ(log_.through(9).after(8)->logged.size(), 1);
+}
+
+TEST_F(ChangeLogs, NumbersMayHaveGapsAndWhatIsForgottenIsNeverTakenForOne) {
+  log_.restart(10);
+  EXPECT_THAT(log_.through(15).after(10)->logged, ElementsAre());
+  EXPECT_FALSE(log_.through(15).after(9));
+  log_.add(entry(20), {});
+  log_.add(entry(30), Instant() + 10s);
+  const ChangeLog::Reader earlier = log_.through(35);
+  EXPECT_EQ(earlier.after(15)->logged.size(), 2);
+  EXPECT_EQ(log_.through(25).after(15)->logged.size(), 1);
+
+  log_.trim(Instant() + ChangeLog::kKeptFor + 1s);
+  EXPECT_FALSE(earlier.after(15));
+  EXPECT_EQ(earlier.after(20)->logged.size(), 1);
+  log_.clear();
+  EXPECT_FALSE(log_.through(35).after(29));
+  EXPECT_THAT(log_.through(35).after(30)->logged, ElementsAre());
 }
 
 TEST_F(ChangeLogs, AFloodTakesNoRoomFromAQuietLogAndAllIsGivenBackInTime) {
