@@ -17,6 +17,33 @@ namespace {
 using expr::kBigint, expr::kDouble, expr::kInteger, expr::kJsonb, expr::kText, expr::kTimestamp;
 using grid::Dice, grid::kSecond;
 
+const std::vector kReadingTypes = {kBigint,  kTimestamp, kInteger, kInteger,
+                                   kInteger, kInteger,   kText,    Type{TypeId::kNumeric, 9, 3},
+                                   kDouble,  kText};
+
+// It has no records yet.
+Load readings_table(std::span<const grid::Query> queries) {
+  Load load;
+  for (size_t column = 0; column < kReadingTypes.size(); ++column)
+    load.schema.push_back({std::string(grid::kColumnNames[column]), kReadingTypes[column]});
+  for (const grid::Query& query : queries) load.views.push_back(grid::select_sql(query, "t", {}));
+  return load;
+}
+
+void add(BatchBuilder& batch, const grid::Record& record) {
+  if (std::abs(record[grid::kTs] - micros(kStart)) >= grid::kHour) return;
+  for (size_t column = 0; column < record.size(); ++column) {
+    ColumnBuilder& to = batch[column];
+    const int64_t value = record[column];
+    value == grid::kNull       ? to.add_null()
+    : column == grid::kTariff  ? to.add_string(grid::kTariffs[value])
+    : column == grid::kStatus  ? to.add_string(grid::kStatuses[value])
+    : column == grid::kVoltage ? to.add(static_cast<double>(value) / 10)
+    : to.type() == kInteger    ? to.add(static_cast<int32_t>(value))
+                               : to.add(value);
+  }
+}
+
 // The benchmark's own readings, as one of six leaders gets them.
 Load readings(std::string_view kind, const Size& size) {
   constexpr int kLeaders = 6;
@@ -27,41 +54,49 @@ Load readings(std::string_view kind, const Size& size) {
                                  .hot_keys = kind == "mixed",
                                  .begin = start - 30 * kSecond,
                                  .end = start + size.seconds * kSecond});
-  const std::vector types = {kBigint,  kTimestamp, kInteger, kInteger,
-                             kInteger, kInteger,   kText,    Type{TypeId::kNumeric, 9, 3},
-                             kDouble,  kText};
-  Load load;
-  for (size_t column = 0; column < types.size(); ++column)
-    load.schema.push_back({std::string(grid::kColumnNames[column]), types[column]});
-  for (const grid::Query& query : kind == "grid"   ? grid::grid_queries(size.views)
-                                  : kind == "hard" ? grid::hard_queries(size.views, workload)
-                                                   : grid::mixed_queries(size.views, workload))
-    load.views.push_back(grid::select_sql(query, "t", {}));
-
-  const auto add = [](BatchBuilder& batch, const grid::Record& record) {
-    for (size_t column = 0; column < record.size(); ++column) {
-      ColumnBuilder& to = batch[column];
-      const int64_t value = record[column];
-      value == grid::kNull       ? to.add_null()
-      : column == grid::kTariff  ? to.add_string(grid::kTariffs[value])
-      : column == grid::kStatus  ? to.add_string(grid::kStatuses[value])
-      : column == grid::kVoltage ? to.add(static_cast<double>(value) / 10)
-      : to.type() == kInteger    ? to.add(static_cast<int32_t>(value))
-                                 : to.add(value);
-    }
-  };
+  Load load = readings_table(kind == "grid"   ? grid::grid_queries(size.views)
+                             : kind == "hard" ? grid::hard_queries(size.views, workload)
+                                              : grid::mixed_queries(size.views, workload));
   std::vector<grid::FeedQueue> feeds;
   while (std::ssize(feeds) < workload.options().feeds) feeds.emplace_back(workload, feeds.size(), kTick);
-  for (BatchBuilder second(types); !feeds[0].done();) {
+  for (BatchBuilder second(kReadingTypes); !feeds[0].done();) {
     std::vector<grid::Delivery> sent;
     for (grid::FeedQueue& feed : feeds) feed.take_tick(sent);
     if (feeds[0].position() <= start) continue;
     std::erase_if(sent, [](const grid::Delivery& one) { return one.resent || one.id.meter % kLeaders != 0; });
-    for (const grid::Record& record : workload.records(sent)) {
-      if (std::abs(record[grid::kTs] - start) < grid::kHour) add(second, record);
-    }
+    for (const grid::Record& record : workload.records(sent)) add(second, record);
     if (feeds[0].position() % kSecond == 0)
-      load.arrivals.push_back(std::exchange(second, BatchBuilder(types)).view());
+      load.arrivals.push_back(std::exchange(second, BatchBuilder(kReadingTypes)).view());
+  }
+  return load;
+}
+
+// One of 80 leaders of 200M meters, under twice the views of `mixed`. It sees about five records of a feeder in
+// 5 s, so aggregating shrinks little.
+Load fleet(const Size& size) {
+  constexpr int64_t kLeaders = 80;
+  constexpr int64_t kPeriod = grid::kReportPeriod / kSecond;
+  const int64_t start = micros(kStart);
+  const grid::Workload workload({.seed = size.seed,
+                                 .meters = 200'000'000,
+                                 .begin = start - 2 * kPeriod * kSecond,
+                                 .end = start + size.seconds * kSecond});
+  const int64_t each_second = workload.fleet().meters() / kPeriod;
+  std::vector<std::vector<grid::Delivery>> sent(size.seconds);
+  for (int64_t second = -2 * kPeriod; second < size.seconds; ++second) {
+    for (int64_t i = 0; i < each_second; i += kLeaders) {
+      const grid::ReadingId id{(second + 2 * kPeriod) % kPeriod * each_second + i,
+                               start + second * kSecond + i * kSecond / each_second};
+      const int64_t at = workload.sendings(id).first - start;
+      if (at >= 0 && at / kSecond < size.seconds) sent[at / kSecond].push_back({id});
+    }
+  }
+  Load load = readings_table(grid::mixed_queries(2 * size.views, workload));
+  load.shards = 8;
+  for (const std::vector<grid::Delivery>& some : sent) {
+    BatchBuilder second(kReadingTypes);
+    for (const grid::Record& record : workload.records(some)) add(second, record);
+    load.arrivals.push_back(second.view());
   }
   return load;
 }
@@ -225,17 +260,17 @@ Load short_slides(const Size& size) {
   Grammar grammar = requests();
   grammar.slides = {1};
   Load load = drawn(grammar, size);
-  load.seconds_per_refresh = 1;
+  load.seconds_per_scan_max = 1;
   return load;
 }
 
 // The views of `mixed`, with so many records a second.
-Load few_records(size_t records, int seconds_per_refresh, Size size) {
+Load few_records(size_t records, int seconds_per_scan_max, Size size) {
   size.records_per_second = 5000;
   size.seconds *= 10;
   Load load = readings("mixed", size);
   for (Batch& second : load.arrivals) second = second.slice(second.rows - records, second.rows);
-  load.seconds_per_refresh = seconds_per_refresh;
+  load.seconds_per_scan_max = seconds_per_scan_max;
   return load;
 }
 
@@ -243,6 +278,7 @@ const std::map<std::string, std::function<Load(Size)>, std::less<>> kLoads = {
     {"grid", std::bind_front(readings, "grid")},
     {"mixed", std::bind_front(readings, "mixed")},
     {"hard", std::bind_front(readings, "hard")},
+    {"fleet", fleet},
     {"text", std::bind_front(drawn, requests())},
     {"many-values", std::bind_front(drawn, trades())},
     {"computed", std::bind_front(drawn, computed())},

@@ -68,6 +68,7 @@ class CompiledPaneSet {
   // Of its recent scans. Only on the event loop.
   mutable uint64_t recent_work = 0;
   mutable uint64_t recent_records = 0;
+  mutable size_t recent_cells = 0;  // Of the last one of stored records.
 
  private:
   mutable std::mutex mutex_;

@@ -237,16 +237,11 @@ void Filler::weigh() {
   for (const expr::Tally& states : cells_->branches) cell_bytes_ += states.memory_bytes();
 }
 
-void Filler::pass_over_through(Timestamp time) {
-  if (time > range_.begin) range_.begin = time < range_.end ? cuts()(time).begin : time;
-}
-
-std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp through) {
+std::vector<SplitPane> Filler::take_panes(uint32_t shard_count) {
   const CompiledPaneSet& set = *compiled_set_;
-  timeline_.renumber_through(through);
   Rows due;
   for (uint32_t pane = 0; pane < panes_.size(); ++pane) {
-    if (panes_[pane].records > 0 && timeline_[pane].end <= through) due.push_back(pane);
+    if (panes_[pane].records > 0) due.push_back(pane);
   }
   std::ranges::sort(due, {}, [&](uint32_t pane) { return timeline_[pane].end; });
   std::vector<SplitPane> taken;
@@ -262,7 +257,7 @@ std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp throug
     first_part[pane] = parts.size();
     for (PackedPane& packed : taken.back()) parts.push_back({&packed});
   }
-  pane_count_ -= due.size();
+  pane_count_ = 0;
 
   if (cells_ && !parts.empty()) {
     Batch keys = cells_->keys.keys();
@@ -286,27 +281,9 @@ std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp throug
     }
     pack_parts(parts, keys, states, set.branches.back().kind != Branch::Kind::kMerged);
   }
-  if (pane_count_ == 0) cells_.reset();
-  if (cells_ && !due.empty()) drop_taken_cells();
+  cells_.reset();
   weigh();
   return taken;
-}
-
-// Once they are the majority.
-void Filler::drop_taken_cells() {
-  const Batch keys = cells_->keys.keys();
-  const Rows kept = rows_where(keys.rows, [this, panes = keys.columns.back().as<uint32_t>()](size_t i) {
-    return panes[i] < panes_.size() && panes_[panes[i]].records > 0;
-  });
-  if (2 * kept.size() > keys.rows) return;
-  Cells old = *std::exchange(cells_, {});
-  Rows found;
-  find_cells(keys.take(kept), found);
-  for (uint32_t branch = 0; branch < old.branches.size() && !kept.empty(); ++branch) {
-    old.branches[branch].grow(keys.rows);
-    for (size_t place = 0; const Accumulator& from : old.branches[branch].settle())
-      state(branch, place++).merge(from, found, kept);
-  }
 }
 
 }  // namespace millrace::window

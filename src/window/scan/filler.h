@@ -43,11 +43,8 @@ class Filler {
   // Call it after changing states.
   void weigh();
 
-  // From now on it passes over the records of the panes that end by `time`.
-  void pass_over_through(Timestamp time);
-  // Takes out the panes that end by `through`. Further records of their time make new ones. `shard_count` is
-  // a power of two.
-  std::vector<SplitPane> take_panes(uint32_t shard_count, Timestamp through = kEndOfTime);
+  // Call it once, at the end. `shard_count` is a power of two.
+  std::vector<SplitPane> take_panes(uint32_t shard_count);
   // How many values add() has tested or aggregated so far, and the units that its expressions took.
   uint64_t work() const { return work_ + units_; }
   // It then lacks records.
@@ -79,7 +76,6 @@ class Filler {
   void add_filtered(const Page& page, Bitmap& rows, RowSpan branches);
   void add_to_branches(const Page& page, const Bitmap& rows, RowSpan branches);
   Column panes_of(const Page& page, expr::Selection rows);
-  void drop_taken_cells();
 
   SharedCompiledPaneSet compiled_set_;
   TimeRange range_;

@@ -42,11 +42,6 @@ void Timeline::find_numbers(std::span<const int64_t> times, uint32_t* numbers) {
   }
 }
 
-void Timeline::renumber_through(Timestamp time) {
-  by_end_.erase(by_end_.begin(), std::ranges::upper_bound(by_end_, std::pair(time, UINT32_MAX)));
-  recent_.clear();
-}
-
 size_t Timeline::memory_bytes() const {
   return stretches_.capacity() * (sizeof(TimeRange) + sizeof(by_end_[0])) + recent_.size() * sizeof(uint32_t);
 }

@@ -23,8 +23,6 @@ class Timeline {
   uint32_t number_of(Timestamp time);
   // There is at least one time.
   void find_numbers(std::span<const int64_t> times, uint32_t* numbers);
-  // The stretches that end by `time` get new numbers, if they are asked for again.
-  void renumber_through(Timestamp time);
   size_t memory_bytes() const;
 
  private:

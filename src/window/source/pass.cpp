@@ -1,5 +1,7 @@
 #include "window/source/pass.h"
 
+#include <ranges>
+
 #include "base/handle.h"
 #include "base/stoppable.h"
 #include "window/scan/scan.h"
@@ -19,7 +21,7 @@ constexpr size_t kWorkPerScan = 1024;
 // A scan that others wait for is judged once it has taken this long. Its dear sets go
 // apart from the next, which costs them nothing.
 constexpr Duration kTimedAfter = 750ms;
-// They are left out of this one too, and must then read their open records again.
+// They are left out of this one too.
 constexpr Duration kDearLeftOutAfter = 1750ms;
 // Beside this much for each record, a scan of its own costs little.
 constexpr std::chrono::nanoseconds kDear = 2us;
@@ -27,31 +29,28 @@ constexpr std::chrono::nanoseconds kDear = 2us;
 constexpr std::chrono::nanoseconds kDearForReaders = 500ns;
 // With less, its time goes into fetching groups, and comes and goes with the machine's load.
 constexpr uint64_t kDearWorkMin = 64;
-// Small fillers are emptied together, since a job for each would keep the event loop busy.
-constexpr size_t kTakenAtOnceBytes = size_t{4} << 20;
+// Small fillers are packed together, since a job for each would keep the event loop busy.
+constexpr size_t kPackedAtOnceBytes = size_t{4} << 20;
 
 struct Source {
   lsm::Snapshot records;
   partition::Dimensions dimensions;
-  uint64_t after;
   std::shared_ptr<const LoggedRows> logged;  // In their stead.
 };
+
+// Small scans share little, and must not outweigh large ones.
+void note_cost(const CompiledPaneSet& set, Scan::Cost cost) {
+  set.recent_work += cost.work - set.recent_work / 4;
+  set.recent_records += cost.records - set.recent_records / 4;
+}
 
 // One scan, with a filler for each of its passes.
 class Job {
  public:
-  // Only the first of the jobs that have a pass uses the pass's own filler.
-  Job(const Context& context, std::span<Pass* const> passes, const Pace& pace, bool is_first)
-      : context_(context),
-        growth_(pace.growth),
-        priority_(pace.priority),
-        is_limited_(!pace.is_apart),
-        charge_(context) {
+  Job(const Context& context, std::span<Pass* const> passes, const Pace& pace)
+      : context_(context), pace_(pace), is_limited_(!pace.is_apart), charge_(context) {
     for (Pass* pass : passes)
-      fillers_.emplace_back(pass,
-                            is_first && pass->filler
-                                ? pass->filler
-                                : std::make_shared<Filler>(pass->compiled_set, pass->range, pass->cuts),
+      fillers_.emplace_back(pass, std::make_shared<Filler>(pass->compiled_set, pass->range, pass->cuts),
                             fillers_.size());
   }
 
@@ -68,21 +67,21 @@ class Job {
     const size_t bytes =
         std::max(reserved, std::min({kScanBytesMax, memory.limit_bytes / 8, free_bytes / 4}));
     const auto scan =
-        co_await offload(context_.runtime, priority_,
+        co_await offload(context_.runtime, priority(),
                          [fillers = std::move(fillers), sources, time, event_time, bytes,
                           is_limited = is_limited_, catalog = context_.catalog.state()] {
                            auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited, bytes);
                            opened->use_summaries(catalog);
-                           for (const auto& [records, dimensions, after, logged] : sources)
-                             logged ? opened->read(logged) : opened->read(records, dimensions, after);
+                           for (const auto& [records, dimensions, logged] : sources)
+                             logged ? opened->read(logged) : opened->read(records, dimensions);
                            return opened;
                          });
     const size_t step_bytes = std::min(kStepBytes, memory.limit_bytes / 16) / (is_limited_ ? 1 : 32);
     for (bool has_more = true; has_more;) {
       const std::shared_ptr<void> room = co_await room_to_grow(*scan, reserved, step_bytes);
       const auto step = [scan, step_bytes] { return scan->step(step_bytes); };
-      has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, priority_, step)
-                                       : context_.slow_work->run(priority_, step));
+      has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, priority(), step)
+                                       : context_.slow_work->run(pace_.priority, step));
       note_time(*scan);
       if (is_limited_ && has_more) watch_costs(*scan);
       keep_in_bounds(*scan, reserved);
@@ -93,13 +92,8 @@ class Job {
         scan->records_read();
     context_.runtime.metrics()["window_summaries_scanned_total"] += scan->summaries_read();
 
-    std::vector<Taking> takings;
-    for (Target& target : std::exchange(fillers_, {})) {
-      note_cost(*scan, target);
-      if (Pass& pass = *target.pass; target.filler != pass.filler)
-        takings.push_back({std::move(target.filler), pass.shard_count, kEndOfTime, &pass.panes, pass.cost});
-    }
-    co_await take_panes(context_.runtime, growth_, priority_, std::move(takings));
+    for (const Target& target : fillers_) note_cost(*target.pass->compiled_set, scan->cost_of(target.place));
+    co_await pack_all();
   }
 
  private:
@@ -110,12 +104,40 @@ class Job {
     Scan::Cost noted;
   };
 
-  // Small scans share little, and must not outweigh large ones.
-  static void note_cost(const Scan& scan, const Target& target) {
-    const CompiledPaneSet& set = target.filler->compiled_set();
-    const Scan::Cost cost = scan.cost_of(target.place);
-    set.recent_work += cost.work - set.recent_work / 4;
-    set.recent_records += cost.records - set.recent_records / 4;
+  Priority priority() const {
+    return pace_.gives_way && pace_.gives_way() ? std::max(pace_.priority, Priority::kRevision) : pace_.priority;
+  }
+
+  Task<> pack_all() {
+    std::vector<Target> left = std::exchange(fillers_, {});
+    std::erase_if(left, [](const Target& target) { return target.filler->pane_count() == 0; });
+    std::vector<Task<>> jobs;
+    for (auto next = left.begin(); next != left.end();) {
+      std::vector<Target> some;
+      size_t bytes = 0;
+      while (next != left.end() && bytes < kPackedAtOnceBytes)
+        bytes += some.emplace_back(std::move(*next++)).filler->memory_bytes();
+      jobs.push_back(pack(std::move(some), bytes));
+    }
+    co_await when_all(context_.runtime, std::move(jobs));
+  }
+
+  Task<> pack(std::vector<Target> targets, size_t bytes) {
+    const std::shared_ptr<void> room = co_await pace_.growth.reserve(bytes, true);
+    std::vector<std::move_only_function<std::vector<SplitPane>()>> works;
+    works.reserve(targets.size());
+    for (auto& [pass, filler, place, noted] : targets)
+      works.emplace_back(timed(pass->cost, pass->work, [filler = std::move(filler), count = pass->shard_count] {
+        return filler->take_panes(count);
+      }));
+    auto packed = co_await offload(context_.runtime, priority(), [works = std::move(works)]() mutable {
+      std::vector<std::vector<SplitPane>> all;
+      all.reserve(works.size());
+      for (auto& work : works) all.push_back(std::exchange(work, {})());
+      return all;
+    });
+    for (size_t i = 0; i < targets.size(); ++i)
+      std::ranges::move(packed[i], std::back_inserter(targets[i].pass->panes));
   }
 
   void note_time(const Scan& scan) {
@@ -123,7 +145,11 @@ class Job {
       const Scan::Cost cost = scan.cost_of(place);
       const Duration time = std::max(std::chrono::round<Duration>(cost.total - noted.total), 0us);
       noted.total += time;
-      if (pass->cost) pass->cost->add_scan(time, cost.records - std::exchange(noted.records, cost.records));
+      const uint64_t records = cost.records - std::exchange(noted.records, cost.records);
+      if (!pass->cost) continue;
+      // Changes come on top of the records by which a table's pace is counted.
+      pass->work == SetCost::Work::kScanning ? pass->cost->add_scan(time, pass->logged ? 0 : records)
+                                             : pass->cost->add(pass->work, time);
     }
   }
 
@@ -142,7 +168,7 @@ class Job {
     for (const auto& [pass, filler, place, noted] : fillers_) {
       const Scan::Cost cost = scan.cost_of(place);
       const bool is_dear = cost.work >= kDearWorkMin * cost.records &&
-                           (cost.least >= kDear || (pass->is_unprivileged && priority_ != Priority::kScan &&
+                           (cost.least >= kDear || (pass->is_unprivileged && pace_.priority != Priority::kScan &&
                                                     (cost.least >= kDearForReaders || cost.most >= kDear)));
       balance += (cost.least + cost.most) * (is_dear ? 1 : -1);
       if (is_dear) dear.push_back(pass);
@@ -154,7 +180,7 @@ class Job {
   Task<std::shared_ptr<void>> room_to_grow(Scan& scan, size_t reserved, size_t step_bytes) {
     size_t largest = 0;
     for (const Target& target : fillers_) largest = std::max(largest, target.filler->memory_bytes());
-    std::shared_ptr<void> room = co_await growth_.reserve(step_bytes + largest, is_limited_);
+    std::shared_ptr<void> room = co_await pace_.growth.reserve(step_bytes + largest, is_limited_);
     // Others may have grown meanwhile.
     keep_in_bounds(scan, reserved);
     co_return room;
@@ -178,15 +204,14 @@ class Job {
     if (is_over && largest.second != nullptr) largest.second->is_too_much = true;
     std::erase_if(fillers_, [&](const Target& target) {
       if (!target.pass->is_too_much) return false;
-      note_cost(scan, target);
+      note_cost(*target.pass->compiled_set, scan.cost_of(target.place));
       scan.leave_out(target.place);
       return true;
     });
   }
 
   const Context& context_;
-  Growth& growth_;
-  Priority priority_;
+  const Pace& pace_;
   bool is_limited_;
   Instant began_at_ = context_.runtime.now();
   std::vector<Target> fillers_;
@@ -195,22 +220,6 @@ class Job {
 
 size_t work_per_record(const Pass& pass) {
   return pass.compiled_set->recent_work / (pass.compiled_set->recent_records + 1);
-}
-
-Task<> take_together(Runtime& runtime, Growth& growth, Priority priority, std::vector<Taking> takings,
-                     size_t bytes) {
-  const std::shared_ptr<void> room = co_await growth.reserve(bytes, true);
-  auto taken = co_await offload(runtime, priority, [takings] {
-    std::vector<std::vector<SplitPane>> all;
-    all.reserve(takings.size());
-    for (const Taking& one : takings) {
-      const CostTimer timer(one.cost.get(), SetCost::Work::kScanning);
-      all.push_back(one.filler->take_panes(one.shard_count, one.through));
-    }
-    return all;
-  });
-  for (size_t i = 0; i < takings.size(); ++i)
-    std::ranges::move(taken[i], std::back_inserter(*takings[i].panes));
 }
 
 struct Team {
@@ -232,14 +241,12 @@ std::vector<Team> in_teams(std::span<Pass* const> passes, size_t count_max) {
   return teams;
 }
 
-// `passes` agree on their positions, and between them cover `time`.
+// `passes` read the same rows, and between them cover `time`.
 Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange time,
                 std::span<const partition::Snapshot> views, uint32_t event_time, Pace pace) {
   std::vector<Source> sources;
-  for (const auto& [partition, after] : passes[0]->after) {
-    const partition::Snapshot& view = view_of(views, partition);
-    if (!passes[0]->logged && after < view.position && view.records.extent(time))
-      sources.push_back({view.records, view.dimensions, after});
+  for (const partition::Snapshot& view : views) {
+    if (!passes[0]->logged && view.records.extent(time)) sources.push_back({view.records, view.dimensions});
   }
   if (passes[0]->logged) sources.push_back({.logged = passes[0]->logged});
   if (sources.empty()) co_return;
@@ -255,27 +262,20 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
                              : std::min(team.work_per_record / kWorkPerScan, pace.workers / teams.size());
     std::vector<std::vector<Source>> shares(std::clamp<size_t>(worth, 1, sources.size()));
     for (size_t i = 0; i < sources.size(); ++i) shares[i % shares.size()].push_back(sources[i]);
-    for (size_t i = 0; i < shares.size(); ++i) {
-      Job& job = jobs.emplace_back(context, team.passes, pace, i == 0);
-      running.push_back(job.run(std::move(shares[i]), time, event_time));
-    }
+    for (std::vector<Source>& share : shares)
+      running.push_back(jobs.emplace_back(context, team.passes, pace).run(std::move(share), time, event_time));
   }
   co_await when_all(context.runtime, std::move(running));
 }
 
-}  // namespace
-
-bool has_only_gained(const partition::Snapshot& view, uint64_t position, TimeRange time, bool joins) {
-  if (position == 0 || position >= view.position) return true;
-  return view.records.can_scan_after(position, time) &&
-         (!joins || view.last_dimension_change(time) <= position);
-}
-
+// `range`, or all the time before or after it, whichever has `time`.
 TimeRange around(Timestamp time, TimeRange range) {
   return time < range.begin ? TimeRange{.end = range.begin}
          : time < range.end ? range
                             : TimeRange{.begin = range.end};
 }
+
+}  // namespace
 
 Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine) {
   for (TimeRange& zone : fine) zone = {floor_to(zone.begin, kLivePaneMax), floor_to(zone.end, kLivePaneMax)};
@@ -290,19 +290,6 @@ Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine) 
   };
 }
 
-Task<> take_panes(Runtime& runtime, Growth& growth, Priority priority, std::vector<Taking> takings) {
-  std::erase_if(takings, [](const Taking& taking) { return taking.filler->pane_count() == 0; });
-  std::vector<Task<>> jobs;
-  for (auto next = takings.begin(); next != takings.end();) {
-    std::vector<Taking> some;
-    size_t bytes = 0;
-    while (next != takings.end() && bytes < kTakenAtOnceBytes)
-      bytes += some.emplace_back(std::move(*next++)).filler->memory_bytes();
-    jobs.push_back(take_together(runtime, growth, priority, std::move(some), bytes));
-  }
-  co_await when_all(runtime, std::move(jobs));
-}
-
 const partition::Snapshot& view_of(std::span<const partition::Snapshot> views,
                                    partition::PartitionId partition) {
   const auto found = std::ranges::lower_bound(views, partition, {}, &partition::Snapshot::partition);
@@ -314,23 +301,26 @@ const partition::Snapshot& view_of(std::span<const partition::Snapshot> views,
 Task<> run_passes(const Context& context, partition::TableId table, std::vector<Pass*> passes,
                   std::span<const partition::Snapshot> views, Pace pace) {
   const uint32_t event_time = context.router.table(table)->event_time;
-  const std::set<partition::TableId> none;
-  std::ranges::sort(passes, {}, [&](const Pass* pass) {
-    return std::tie(pass->after, pass->is_of_removed, pass->logged ? pass->logged->dimensions : none,
-                    pass->range);
-  });
-  std::vector<Task<>> scans;
-  for (auto first = passes.begin(); first != passes.end();) {
-    TimeRange time = (*first)->range;
-    auto last = std::next(first);
-    for (; last != passes.end() && (*last)->after == (*first)->after && (*last)->logged == (*first)->logged &&
-           (*last)->range.begin < time.end;
-         ++last)
-      time = hull(time, (*last)->range);
-    scans.push_back(scan_for(context, {first, last}, time, views, event_time, pace));
-    first = last;
+  std::ranges::stable_sort(passes, {}, &Pass::range);
+  std::vector<std::pair<std::vector<Pass*>, TimeRange>> groups;
+  for (Pass* pass : passes) {
+    const auto shared = std::ranges::find_if(groups, [pass](const auto& group) {
+      return group.first[0]->logged == pass->logged && (pass->logged || pass->range.begin < group.second.end);
+    });
+    auto& [members, time] = shared != groups.end() ? *shared : groups.emplace_back(std::vector<Pass*>(), pass->range);
+    members.push_back(pass);
+    time = hull(time, pass->range);
   }
+  std::vector<Task<>> scans;
+  scans.reserve(groups.size());
+  for (auto& [members, time] : groups)
+    scans.push_back(scan_for(context, std::move(members), time, views, event_time, pace));
   co_await when_all(context.runtime, std::move(scans));
+  for (const Pass* pass : passes) {
+    if (pass->logged || pass->work != SetCost::Work::kScanning) continue;
+    size_t& cells = pass->compiled_set->recent_cells = 0;
+    for (const PackedPane& part : pass->panes | std::views::join) cells += part.cell_count;
+  }
 }
 
 }  // namespace millrace::window

@@ -275,7 +275,6 @@ size_t check_seed(uint64_t seed) {
   }
   const uint32_t shard_count = 1 << random.below(3);
   const size_t bytes = random.chance(0.5) ? kScanBytesMax : 400'000;
-  std::vector<std::vector<SplitPane>> panes(fillers.size());
   const Timestamp seal = kStart + random.between(0s, 20s);
   std::array<Rows, 2> scans;
   for (uint32_t row = 0; const int64_t time : records.columns[1].as<int64_t>())
@@ -285,13 +284,10 @@ size_t check_seed(uint64_t seed) {
     scan.read(std::make_unique<Batches>(records.take(rows), scan.spec(), random));
     while (scan.step(bytes / 4)) {
     }
-    for (size_t i = 0; i < fillers.size(); ++i)
-      std::ranges::move(fillers[i]->take_panes(shard_count, &rows == scans.data() ? seal : kEndOfTime),
-                        std::back_inserter(panes[i]));
   }
   for (size_t i = 0; i < fillers.size(); ++i) {
     SCOPED_TRACE(fmt::format("seed {}, set {}", seed, i));
-    expect_plain_panes(defs[i], *fillers[i], ranges[i], panes[i], records);
+    expect_plain_panes(defs[i], *fillers[i], ranges[i], fillers[i]->take_panes(shard_count), records);
   }
   return std::ranges::count(fillers, 0, &Filler::work);
 }

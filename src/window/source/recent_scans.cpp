@@ -1,0 +1,233 @@
+#include "window/source/recent_scans.h"
+
+#include <ranges>
+
+#include "base/handle.h"
+#include "window/source/deltas.h"
+
+namespace millrace::window {
+namespace {
+
+using partition::Snapshot;
+
+constexpr Duration kTendEvery = 1s;
+// After its last use.
+constexpr Duration kKeptFor = 10s;
+constexpr Duration kKeptWhenShortFor = 2s;
+// A base waits for a shard that lags, which would have it read again and be slower still. No change log could
+// bring an older one up to date.
+constexpr Duration kAwaitedFor = partition::ChangeLog::kKeptFor;
+// Mergers pull several times within this.
+constexpr Duration kSetKeptFor = 45s;
+constexpr size_t kPaneOverheadBytes = 128;
+
+bool has_same_counts(const ChangePositions& one, const ChangePositions& other) {
+  return std::ranges::equal(one, other, [](const auto& a, const auto& b) {
+    return a.first == b.first && a.second.count == b.second.count;
+  });
+}
+
+LoggedBetween read_change_logs(const partition::TableDef& table, const ChangePositions& after,
+                               std::span<const Snapshot> views, const std::set<partition::TableId>& joined) {
+  LoggedBetween between;
+  LoggedRows added{.types = types_of(table.schema), .dimensions = joined};
+  LoggedRows removed = added;
+  for (const auto& [partition, position] : after) {
+    const Snapshot& view = view_of(views, partition);
+    std::optional<partition::ChangedRows> changed = view.change_log.after(position.count, {}, &joined);
+    if (!changed) {
+      for (const partition::Change& change : view.header.changes.after(position.restated))
+        between.marked.add(change.times);
+      continue;
+    }
+    for (const TimeRange times : changed->marked) between.marked.add(times);
+    for (const partition::LoggedChanges& entry : changed->removing) {
+      for (const TimeRange times : entry.removed_times) between.removed_times.add(times);
+      removed.entries.push_back(removals_of(entry));
+    }
+    for (partition::LoggedChanges& entry : changed->logged)
+      between.added_times.add(added.entries.emplace_back(std::move(entry)).extent);
+  }
+  between.added = std::make_shared<LoggedRows>(std::move(added));
+  between.removed = std::make_shared<LoggedRows>(std::move(removed));
+  return between;
+}
+
+}  // namespace
+
+Origin::Origin(std::span<const Snapshot> views) {
+  for (const Snapshot& view : views) {
+    positions.push_back(view.position);
+    changes[view.partition] = position_of(view);
+    traced_before = std::min(traced_before, view.header.seal);
+    losses += view.last_loss + view.header.last_loss + view.header.restored_at;
+  }
+}
+
+bool Origin::agrees_with(const Origin& other, TimeRange time) const {
+  return losses == other.losses && has_same_counts(changes, other.changes) &&
+         (positions == other.positions || time.end <= std::min(traced_before, other.traced_before));
+}
+
+bool Origin::leads_to(const Origin& later, TimeRange time) const {
+  return losses == later.losses && time.end <= std::min(traced_before, later.traced_before) &&
+         std::ranges::equal(changes, later.changes, [](const auto& a, const auto& b) {
+           return a.first == b.first && a.second.count <= b.second.count;
+         });
+}
+
+bool RecentScans::Part::has(TimeRange time) const {
+  const auto is_cut_at = [this](Timestamp at) {
+    return at == pass.range.begin || at == pass.range.end || (pass.range.contains(at) && pass.cuts(at).begin == at);
+  };
+  return is_cut_at(time.begin) && is_cut_at(time.end);
+}
+
+RecentScans::RecentScans(const Context& context, ScanQueue& queue)
+    : context_(context), queue_(queue), charge_(context) {
+  tasks_.spawn(tend());
+}
+
+RecentScans::Set& RecentScans::of(partition::TableId table, PaneSetId set) {
+  Set& found = sets_[{table, set}];
+  found.used_at = context_.runtime.now();
+  return found;
+}
+
+std::shared_ptr<const LoggedBetween> RecentScans::logged(const partition::TableDef& table,
+                                                         const ChangePositions& after,
+                                                         const std::shared_ptr<const Origin>& origin,
+                                                         std::span<const Snapshot> views,
+                                                         const std::set<partition::TableId>& joined) {
+  const auto found = std::ranges::find_if(logged_, [&](const Logged& one) {
+    return one.table == table.id && one.after == after && one.origin->losses == origin->losses &&
+           has_same_counts(one.origin->changes, origin->changes) && one.between->added->dimensions == joined &&
+           one.between->added->types.size() == table.schema.size();
+  });
+  Logged& logged = found != logged_.end()
+                       ? *found
+                       : logged_.emplace_back(table.id, after, origin,
+                                              std::make_shared<LoggedBetween>(
+                                                  read_change_logs(table, after, views, joined)));
+  logged.used_at = context_.runtime.now();
+  return logged.between;
+}
+
+void RecentScans::start(const PullTerms& terms, std::vector<SharedPart> parts, std::vector<Snapshot> views) {
+  if (parts.empty()) return;
+  ScanQueue::Order order{terms.table, parts[0]->urgency, terms.is_apart, {}, std::move(views)};
+  const auto ending = std::make_shared<Ending>(Signal(context_.runtime));
+  for (const SharedPart& part : parts) {
+    part->ending = ending;
+    order.joined.insert(part->set->dimensions.begin(), part->set->dimensions.end());
+    order.passes.emplace_back(part, &part->pass);
+  }
+  std::erase_if(running_, [](const Running& running) { return running.task.size() == 0; });
+  Running& running = running_.emplace_back(std::move(parts));
+  running.task.spawn(run(std::move(order), running.parts));
+}
+
+Task<> RecentScans::run(ScanQueue::Order order, std::span<const SharedPart> parts) {
+  using enum ScanQueue::Urgency;
+  const partition::TableId table = order.table;
+  std::vector<SharedSetCost> jobs;
+  for (const SharedPart& part : parts) {
+    if (order.urgency != kHistory) jobs.emplace_back(part->pass.cost)->begin_job(context_.runtime.now());
+  }
+  const auto working = on_release([&runtime = context_.runtime, jobs = std::move(jobs)] {
+    for (const SharedSetCost& cost : jobs) cost->end_job(runtime.now());
+  });
+
+  Result<> outcome;
+  try {
+    co_await cancel_out_rows(table, parts, order.urgency == kHistory ? Priority::kScan : Priority::kPane);
+    const std::vector<Snapshot> views = co_await queue_.read(std::move(order));
+    for (const SharedPart& part : parts) {
+      if (!part->between) note_corrections(*part->set, views, part->pass.panes);
+    }
+  } catch (const Error& error) {
+    outcome = std::unexpected(for_caller(error));
+  }
+  for (const SharedPart& part : parts) {
+    Pass& pass = part->pass;
+    pass.logged = nullptr;
+    part->used_at = context_.runtime.now();
+    Set& set = of(table, part->set->id);
+    set.is_slow |= pass.is_slow;
+    if (!outcome || pass.is_too_much) {
+      std::erase(set.parts, part);
+      continue;
+    }
+    for (const PackedPane& pane : pass.panes | std::views::join) part->bytes += kPaneOverheadBytes + pane.cells.size();
+    bytes_ += part->bytes;
+  }
+  charge_.set(bytes_);
+  parts[0]->ending->outcome = outcome;
+  parts[0]->ending->signal.notify();
+}
+
+// Gives the parts their rows.
+Task<> RecentScans::cancel_out_rows(partition::TableId table, std::span<const SharedPart> parts,
+                                    Priority priority) const {
+  for (const SharedPart& first : parts) {
+    if (!first->between || first->pass.logged) continue;
+    std::array rows{first->between->added, first->between->removed};
+    if (!rows[1]->entries.empty()) {
+      rows = co_await offload(context_.runtime, priority,
+                              [rows, key = context_.router.table(table)->key,
+                               bytes = context_.runtime.memory().limit_bytes()] {
+                                const auto added = std::make_shared<LoggedRows>(*rows[0]);
+                                const auto removed = std::make_shared<LoggedRows>(*rows[1]);
+                                cancel_out(*added, *removed, key, bytes);
+                                return decltype(rows){added, removed};
+                              });
+    }
+    for (const SharedPart& part : parts) {
+      if (part->between == first->between) part->pass.logged = rows[part->is_of_removed ? 1 : 0];
+    }
+  }
+}
+
+bool RecentScans::is_wanted(const Part& part) const {
+  if (part.users > 0) return true;
+  const Duration unused = context_.runtime.now() - part.used_at;
+  if (!part.is_done()) {
+    const auto is_served = [&](const SharedView& view) { return window::bind(view, *part.set) != nullptr; };
+    return unused <= kKeptWhenShortFor ||
+           (unused <= kKeptFor && std::ranges::any_of(context_.views.of_table(part.set->def.table), is_served));
+  }
+  if (charge_.is_excessive()) return false;
+  const bool is_fetched = part.fetched_by.size() >= part.pass.shard_count;
+  if (context_.memory->is_short()) return !is_fetched && unused <= kKeptFor;
+  const bool is_base = !part.between && part.pass.work == SetCost::Work::kScanning;
+  return unused <= (is_base && !is_fetched ? kAwaitedFor : kKeptFor);
+}
+
+void RecentScans::trim() {
+  const Instant now = context_.runtime.now();
+  for (auto& [key, set] : sets_) {
+    std::erase_if(set.parts, [&](const SharedPart& part) {
+      if (part->users > 0) set.used_at = now;
+      if (is_wanted(*part)) return false;
+      part->is_forgotten = part->pass.is_too_much = true;  // A scan then leaves it out.
+      if (part->bytes > 0) charge_.set(bytes_ -= part->bytes);
+      return true;
+    });
+  }
+  std::erase_if(sets_, [&](const auto& set) {
+    return set.second.parts.empty() && now - set.second.used_at > kSetKeptFor;
+  });
+  std::erase_if(logged_, [&](const Logged& logged) { return now - logged.used_at > kKeptFor; });
+  std::erase_if(running_, [](const Running& running) {
+    return running.task.size() == 0 || std::ranges::all_of(running.parts, &Part::is_forgotten);
+  });
+}
+
+Task<> RecentScans::tend() {
+  while (true) {
+    co_await sleep(context_.runtime, kTendEvery);
+    trim();
+  }
+}
+
+}  // namespace millrace::window

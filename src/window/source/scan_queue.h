@@ -1,0 +1,60 @@
+// The one way to scan for pane sets on a node. It joins scans of the same records, and orders the rest.
+#pragma once
+
+#include <list>
+
+#include "window/definition/turns.h"
+#include "window/source/pass.h"
+
+namespace millrace::window {
+
+class ScanQueue {
+ public:
+  enum class Urgency : uint8_t {
+    kFinals,  // Or a reader of the mergers' panes.
+    kBases,   // Of time that is still open. Their steps give way to those of finals.
+    kRevisions,
+    // A few run at a time, on the background workers. The system gives those a quarter of a busy processor.
+    kHistory,
+  };
+
+  struct Order {
+    partition::TableId table;
+    Urgency urgency;
+    bool is_apart = false;  // As in PullTerms.
+    std::set<partition::TableId> joined;  // By any of its passes.
+    std::vector<partition::Snapshot> views;
+    bool takes_later_views = false;  // Whether later snapshots of the same partitions would do too.
+    std::vector<std::shared_ptr<Pass>> passes;
+  };
+
+  explicit ScanQueue(const Context& context);
+
+  // Runs the passes, and returns the snapshots that they have read. Throws kBusy if too much history waits.
+  // A scan ends early once all who wait for it have given up.
+  Task<std::vector<partition::Snapshot>> read(Order order);
+
+ private:
+  // Orders that run as one.
+  struct Batch {
+    Order order;
+    TimeRange time;
+    Signal ended;
+    std::optional<Result<>> outcome;
+    TaskScope task;
+  };
+
+  bool is_shareable(const Order& order) const;
+  std::shared_ptr<Batch> join(Order& order);
+  Task<> run(Batch& batch);
+
+  const Context& context_;
+  Growth growth_;
+  Turns history_;
+  Turns history_apart_;
+  std::list<std::weak_ptr<Batch>> open_;  // Those that others may still join.
+  size_t finals_running_ = 0;
+  size_t running_apart_ = 0;
+};
+
+}  // namespace millrace::window
