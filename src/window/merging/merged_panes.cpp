@@ -29,12 +29,11 @@ AsOf PaneSnapshot::as_of(TimeRange window, const partition::ClockState& marks) c
   const bool is_open = window.end > sealed.end;
   AsOf as_of{.restated = changes.restated};
   if (can_change_shard) {
-    as_of.open_series = is_open ? open_series : 0;
+    as_of.open_series = is_open ? open.version_of(window).corrections : 0;
     for (const auto& [partition, position] : changes.positions)
       as_of.counts += XXH3_64bits_withSeed(&position.count, sizeof position.count, partition);
   } else if (is_open) {
-    // Unless it is torn, all its panes join what the open ones do.
-    return {.open_series = freshness ? freshness->stamp.any_time : 0, .is_torn = is_torn};
+    return {.open_series = open.version_of(window).joined, .is_torn = is_torn};
   } else {
     as_of.counts = stamp.before_end;
   }
@@ -51,25 +50,13 @@ AsOf PaneSnapshot::as_of(TimeRange window, const partition::ClockState& marks) c
 }
 
 bool PaneSnapshot::mixes_dimensions(TimeRange window) const {
-  if (!freshness || window.end <= sealed.end)
-    return window.begin < sealed.end && stamp.has_several_versions();
-  const DimensionStamp& open = freshness->stamp;
-  if (open.is_mixed || open.has_several_versions()) return true;
-  // A refresh leaves out the time of a seal that is under way, so the panes there are of an earlier one.
-  if (freshness->from > sealed.end && window.begin < freshness->from && open.before_begin != 0) return true;
-  return window.begin < sealed.end && !open.continues(stamp);
-}
-
-bool PaneSnapshot::needs_aligning(TimeRange window) const {
-  if (!freshness || window.end <= sealed.end || freshness->stamp.any_time == 0) return false;
-  return !freshness->stamp.is_mixed && !freshness->stamp.has_several_versions() &&
-         (mixes_dimensions(window) || changes.stale.overlaps(window));
+  return window.end <= sealed.end ? stamp.has_several_versions() : open.version_of(window).is_torn;
 }
 
 PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had) const {
-  PaneCopy copy{{{copied_from, sealed.end}, changes, thinned_before}};
+  PaneCopy copy{{{copied_from, sealed.end}, changes, thinned_before, {}, open.current}};
   std::vector<SharedPane> lacking;
-  for (const SharedPane& pane : panes->within(copy.state.range)) {
+  for (const SharedPane& pane : panes->within({copied_from, open.current.range.end})) {
     copy.ids.push_back(pane->id);
     if (!std::ranges::binary_search(had, pane->id)) lacking.push_back(pane);
   }
@@ -114,6 +101,7 @@ void MergedPanes::join_patches(const Edit& edit, Timestamp sealed_through) {
   std::set<Timestamp> starts;
   for (const PackedPane& delta : edit.deltas) starts.insert(delta.range.begin);
   for (const Removal& removal : edit.removals) starts.insert(removal.stretch.begin);
+  starts.erase(starts.lower_bound(sealed_through), starts.end());
   for (const Timestamp start : starts) {
     store_.compact(intersection(set_->between_edges(start), {.end = sealed_through}),
                    {.only_like_sizes = true, .in_any_order = true});
@@ -130,44 +118,63 @@ void MergedPanes::note_lateness(Duration lateness, Timestamp sealed_through) {
   lateness_seen_at_ = sealed_through;
 }
 
-MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_renumber) {
-  using enum Edit::Kind;
-  const TimeRange before = holding_.sealed;
-  invariant(edit.kind == kStart || (edit.dropped_from >= before.end && edit.sealed.end >= before.end),
-            "sealed panes are not taken back");
-  // Until stale panes are read again, the windows that they hold up have yet to be published.
-  const bool has_published = edit.kind != kStart && edit.kind != kRefresh && !holding_.awaits_rereading;
-  TimeRange sealed = edit.sealed;
-  if (edit.kind != kStart)
-    sealed.begin = std::max(sealed.begin, has_published ? history_from(spare_bytes) : before.begin);
-  sealed.begin = std::min(sealed.begin, sealed.end);
-
+// Drops, adds and patches panes. Returns Applied::unpatched.
+SharedPanes MergedPanes::take_in_changes(Edit& edit, bool& may_renumber) {
   // A final may go without the changes that have made its panes stale, but not with only the added half of
   // one.
   const TimeRanges& stale = edit.status.changes.stale;
   std::erase_if(edit.deltas, [&](const PackedPane& pane) { return stale.overlaps(pane.range); });
   std::erase_if(edit.removals, [&](const Removal& removal) { return stale.overlaps(removal.stretch); });
 
+  // Later panes are in no window that has closed, so no slider has summed them and no restater compares them.
+  const Timestamp sealed = holding_.sealed.end;
+  const Timestamp closed = sealed == kBeginningOfTime ? sealed : set_->between_edges(sealed).begin;
+  const auto is_closed = [closed](const PackedPane& pane) { return pane.range.begin < closed; };
+  const auto unclosed = std::ranges::stable_partition(edit.deltas, is_closed);
+  const std::span<PackedPane> patches(edit.deltas.begin(), unclosed.begin());
+
   uint64_t change_count = 0;
   for (const auto& [partition, position] : edit.status.changes.positions) change_count += position.count;
-  for (PackedPane& pane : edit.deltas) pane.changes = change_count;
-  for (Removal& removal : edit.removals) removal.removed.changes = change_count;
+  for (PackedPane& pane : patches) pane.changes = change_count;
+  // A removal from open panes is counted nowhere, and a correction leaves them as many records as before.
+  for (Removal& removal : edit.removals)
+    removal.removed.changes = removal.stretch.begin < sealed ? change_count : change_count + 1;
   for (PackedPane& pane : edit.added) {
     if (!edit.read_again.empty()) pane.changes = change_count;
   }
 
   SharedPanes unpatched;
-  if (!edit.deltas.empty() || !edit.removals.empty()) {
+  if (!patches.empty() || std::ranges::any_of(edit.removals, is_closed, &Removal::removed)) {
     if (std::exchange(may_renumber, false)) store_.collect_garbage();
     unpatched = store_.snapshot();
-    store_.patch(edit.deltas);
   }
-  store_.erase({.begin = edit.dropped_from});
+  if (unpatched || !edit.removals.empty()) store_.patch(patches);
+  store_.erase(edit.dropped);
   for (const TimeRange range : edit.read_again.list) store_.erase(range);
   store_.add(edit.added);
+  store_.add(unclosed);
   store_.remove(edit.removals);
+  return unpatched;
+}
+
+MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_renumber) {
+  using enum Edit::Kind;
+  const TimeRange before = holding_.sealed;
+  invariant(edit.kind == kStart || (edit.dropped.begin >= before.end && edit.sealed.end >= before.end),
+            "sealed panes are not taken back");
+  // Until stale panes are read again, the windows that they hold up have yet to be published.
+  const bool has_published = edit.kind != kStart && edit.is_of_sealed_panes() && !holding_.awaits_rereading;
+  TimeRange sealed = edit.sealed;
+  if (edit.kind != kStart)
+    sealed.begin = std::max(sealed.begin, has_published ? history_from(spare_bytes) : before.begin);
+  sealed.begin = std::min(sealed.begin, sealed.end);
+
+  SharedPanes unpatched = take_in_changes(edit, may_renumber);
   join_patches(edit, before.end);
-  if (edit.purges) store_.compact({.end = before.end}, {});
+  if (edit.purges) {
+    store_.compact({.end = before.end}, {});
+    store_.compact({.begin = before.end}, {.only_overlapping = true});
+  }
   for (const TimeRange range : edit.read_again.list) store_.compact(range, {});
   const bool is_replaced = edit.kind == kStart || !edit.read_again.empty();
   if (is_replaced) {
@@ -177,7 +184,11 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
   if (edit.kind == kSeal) {
     store_.compact({before.end, sealed.end}, {});
     store_.compact({set_->between_edges(before.end).begin, sealed.end}, {.only_like_sizes = true});
-  } else if (edit.kind == kRefresh) {
+  }
+  // A slice comes in a part from each leader. Deltas are small, and the seal will join them.
+  if (edit.kind == kSlice) {
+    store_.compact({.begin = edit.dropped.begin}, {.only_overlapping = true});
+  } else if (edit.kind != kStart && (!edit.added.empty() || !edit.deltas.empty() || !edit.removals.empty())) {
     store_.compact({.begin = sealed.end}, {.only_like_sizes = true, .only_overlapping = true});
   }
   store_.erase({.end = sealed.begin});
@@ -188,7 +199,7 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
   if (thins) thin_before(edge);
   if (may_renumber || edit.kind == kStart) store_.collect_garbage();
 
-  if (edit.kind != kRefresh) static_cast<SealedStatus&>(holding_) = std::move(edit.status);
+  if (edit.is_of_sealed_panes()) static_cast<SealedStatus&>(holding_) = std::move(edit.status);
   holding_.panes = store_.snapshot();
   holding_.sealed = sealed;
   if (!holding_.awaits_rereading || edit.kind == kStart) holding_.final_through = sealed.end;
@@ -198,10 +209,8 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
     holding_.copied_from =
         edit.kind == kStart ? sealed.begin : needed_once_sealed(*set_, before.end - lateness_);
   holding_.copied_from = std::clamp(holding_.copied_from, sealed.begin, sealed.end);
-  if (edit.kind == kRefresh || edit.dropped_from != kEndOfTime) {
-    holding_.freshness = edit.freshness;
-    holding_.open_series = edit.open_series;
-  }
+  holding_.open = std::move(edit.open);
+  holding_.refreshed_by = edit.refreshed_by;
   if (thins) holding_.thinned_before = std::max(edge, holding_.thinned_before);
   if (edit.kind == kStart || is_empty(sealed)) holding_.thinned_before = edit.thinned_before;
   holding_.is_newly_thinned = thins;

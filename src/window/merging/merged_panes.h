@@ -15,25 +15,23 @@ struct PaneSnapshot : SealedStatus {
   AsOf as_of(TimeRange window, const partition::ClockState& marks) const;
   // Whether a window's panes may join several states of a dimension.
   bool mixes_dimensions(TimeRange window) const;
-  // Whether its open panes are of one state, but the earlier ones are of another or are stale.
-  bool needs_aligning(TimeRange window) const;
   // For a replica that has the panes with those ids. Not for the event loop.
   PaneCopy copy_without(std::span<const PaneId> had) const;
   // A job on millions of groups takes so long that it must leave the urgent workers to other sets.
   Priority priority(Priority usual) const { return panes->keys.rows > 1'000'000 ? Priority::kScan : usual; }
 
   SharedPanes panes;
-  // Its panes here are whole, but for `changes`. Later ones are open: they hold the records pulled so far.
+  // Its panes here are whole, but for `changes`. Later ones are open, and are as `open` says.
   TimeRange sealed{kBeginningOfTime, kBeginningOfTime};
   Timestamp final_through = kBeginningOfTime;  // Where they ended when it last awaited no rereading.
   Timestamp copied_from = kBeginningOfTime;    // Earlier panes are history, which only the merger keeps.
-  std::optional<Freshness> freshness;
+  OpenStatus open;
+  RoundId refreshed_by{};  // As in Edit.
   Timestamp thinned_before = kBeginningOfTime;  // As in SealedState.
   bool is_newly_thinned = false;
   bool can_change_shard = false;  // Whether a record can.
   bool joins_in_shards = false;   // Whether the set joins a dimension, and has other shards.
-  uint64_t open_series = 0;       // As in AsOf.
-  uint32_t last_erasure = 0;      // Only for revisions. As in PullPlanner::Round.
+  uint32_t last_erasure = 0;      // Only for revisions. As in Edit::Revision.
 };
 
 // Use it on one thread at a time, and not on the event loop.
@@ -41,7 +39,7 @@ class MergedPanes {
  public:
   struct Applied {
     PaneSnapshot holding;
-    SharedPanes unpatched;  // If the edit had deltas, the panes before it, with the same numbers for groups.
+    SharedPanes unpatched;  // If the edit changed closed windows, the panes before it, with the same numbering.
     bool is_replaced;       // Whether sealed panes changed otherwise.
     bool wants_thinning = false;
   };
@@ -62,6 +60,7 @@ class MergedPanes {
 
  private:
   Timestamp history_from(size_t spare_bytes) const;
+  SharedPanes take_in_changes(Edit& edit, bool& may_renumber);
   void join_patches(const Edit& edit, Timestamp sealed_through);
   void note_lateness(Duration lateness, Timestamp sealed_through);
   bool is_worth_thinning(Timestamp edge, size_t spare_bytes) const;

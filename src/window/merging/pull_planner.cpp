@@ -1,7 +1,5 @@
 #include "window/merging/pull_planner.h"
 
-#include <xxhash.h>
-
 #include <ranges>
 
 #include "window/definition/marks.h"
@@ -9,29 +7,24 @@
 namespace millrace::window {
 namespace {
 
-using Purpose = PullTerms::Purpose;
-
 // A set starts with the windows that closed this recently.
 constexpr Duration kLookBack = 20s;
 // It leaps over a longer stretch than this, if no follower needs the windows that end there.
 constexpr Duration kLeapMin = 10min;
 // Further behind than this, it gives all its time to finals.
 constexpr Duration kLagMax = 1min;
-// A set with more cells than this in one answer would hold up the others.
-constexpr size_t kLargeCells = 1 << 20;
-// Open panes are pulled at least this often, which leaves a seal only the stragglers.
-constexpr Duration kRefreshPeriod = kLivePaneMax;
+// A set is updated after this long anyway, well before the change logs forget what it lacks. While the
+// watermark moves, a seal comes sooner.
+constexpr Duration kUpdateGap = 12s;
+constexpr Duration kUpdateStep = 4s;
 // Large sets spend at most a quarter of the time on revisions.
 constexpr int kRestPerLargeRound = 3;
-// A partition that is without a leader for less than this is no reason for a round.
-constexpr Duration kElectionTime = 2s;
 // A round costs much the same however little has changed, so the more sets there are, the more restatements
 // each round takes in.
 constexpr Duration kRestatingRestPerSet = 10ms;
 constexpr Duration kRestatingRestMax = 5s;
-// A restatement's round waits this long behind a revision of a set that joins. It would otherwise take the
-// sealed panes past the open ones, and the revision would be skipped.
-constexpr Duration kRevisionHeadStart = 500ms;
+// A final waits this long for a refresh that is under way, and then takes the update over from it.
+constexpr Duration kRefreshHeadStart = 200ms;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSuspension = 1min;
 // A leader may hear of a pause before this merger does, and of its end later.
@@ -74,17 +67,12 @@ ChangesHeld changes_from_now(const partition::ClockState& marks) {
   return {last_loss(done, marks), done, done};
 }
 
-bool lacks_any(const ChangesHeld& held, const ChangePositions& latest) {
-  return !held.stale.empty() || std::ranges::any_of(latest, [&](const auto& partition) {
-    const auto position = held.positions.find(partition.first);
-    return position == held.positions.end() || position->second.count < partition.second.count;
-  });
-}
-
-size_t cells_in(const PanesFound& found) {
-  size_t cells = 0;
-  for (const PackedPane& pane : found.panes) cells += pane.cell_count;
-  return cells;
+// Forgets what the answer has of open time from `time` on.
+void leave_out_from(Timestamp time, PanesFound& found) {
+  const auto is_later = [time](const PackedPane& pane) { return pane.range.begin >= time; };
+  std::erase_if(found.panes, is_later);
+  std::erase_if(found.changes.deltas, is_later);
+  std::erase_if(found.changes.removals, [time](const Removal& one) { return one.stretch.begin >= time; });
 }
 
 }  // namespace
@@ -94,6 +82,12 @@ Instant Cadence::after(Instant start, Duration wait, Duration step) const {
   const Instant soonest = start + wait - std::min<Duration>(wait / 16, 300ms);
   const Timestamp time(soonest.time_since_epoch() + clock_offset);
   return soonest + (floor_to(time + step - 1us, step) - time);
+}
+
+bool is_large(std::span<const PackedPane> panes) {
+  size_t cells = 0;
+  for (const PackedPane& pane : panes) cells += pane.cell_count;
+  return cells > 1 << 20;
 }
 
 bool is_in_step(const ChangesHeld& changes, const partition::ClockState& marks) {
@@ -120,13 +114,21 @@ Timestamp PullPlanner::Progress::sealable_under(Timestamp watermark) const {
   return around_watermark.begin;
 }
 
-bool PullPlanner::Progress::can_align() const {
-  const auto is_ahead = [this](const auto& held) {
-    const auto wanted = refreshed_at.find(held.first);
-    return wanted == refreshed_at.end() || wanted->second.count < held.second.count;
-  };
-  return phase == Phase::kLive && open == Open::kWhole && std::ranges::none_of(changes.positions, is_ahead) &&
-         lacks_any(changes, refreshed_at);
+Pull::Set PullPlanner::Progress::empty_request() const {
+  const TimeRange none{sealed_through, sealed_through};
+  return {.set = set, .range = none, .is_unprivileged = is_unprivileged, .held = {none}, .open = OpenWanted()};
+}
+
+Edit PullPlanner::Progress::finish(Edit edit, TimeRange dropped) {
+  if (!is_empty(dropped)) {
+    edit.dropped = is_empty(edit.dropped) ? dropped : hull(edit.dropped, dropped);
+    if (std::exchange(refreshed_by, {}) != RoundId()) refreshes.forget();
+    // A tail that is on its way may have a pane across the new beginning, or add to one that is gone.
+    if (dropped.end == kEndOfTime) refreshing = {};
+  }
+  edit.open = open.status();
+  edit.refreshed_by = refreshed_by;
+  return edit;
 }
 
 void PullPlanner::add(SharedPaneSet set) {
@@ -168,7 +170,6 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
   progress.changes = std::move(sealed.state.changes);
   progress.owed = progress.changes.stale.within(range);
   progress.wholly_restated = progress.owed.empty() ? progress.changes.restated : 0;
-  progress.erased_from = kBeginningOfTime;
   progress.may_be_thinned = sealed.state.thinned_before != kBeginningOfTime;
   progress.sealable.reset();
   progress.moved = {};
@@ -178,45 +179,25 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
     progress.stamp.versions = DimensionStamp::kSeveralVersions;
   if (progress.changes.last > progress.changes.restated) progress.moved.add(range);
   progress.stretches = Stretches(*progress.set);
-  progress.sealing_by.reset();
-  forget_open(progress);
-  return {.set = progress.set->id,
-          .kind = Edit::Kind::kStart,
-          .sealed = range,
-          .dropped_from = kBeginningOfTime,
-          .added = std::move(sealed.panes),
-          .thinned_before = sealed.state.thinned_before,
-          .status = status_of(progress)};
+  progress.updating = progress.reading = {};
+  const bool has_open = sealed.state.open.range.begin == range.end;
+  progress.open = OpenTime(has_open ? std::move(sealed.state.open) : OpenPanes{{range.end, range.end}});
+  std::erase_if(sealed.panes, [&](const PackedPane& pane) { return pane.range.begin >= progress.open.end(); });
+  return progress.finish({.set = progress.set->id,
+                          .kind = Edit::Kind::kStart,
+                          .sealed = range,
+                          .added = std::move(sealed.panes),
+                          .thinned_before = sealed.state.thinned_before,
+                          .status = status_of(progress)},
+                         {});
 }
 
-void PullPlanner::forget_open(Progress& progress) const {
-  progress.open = Open::kNone;
-  progress.receipts.clear();
-  progress.receipts_since = last_round_;
-}
-
-// A seal that is under way counts on the open panes of its own range.
-Edit PullPlanner::drop_open(Progress& progress) const {
-  forget_open(progress);
-  return {.set = progress.set->id,
-          .kind = Edit::Kind::kRefresh,
-          .sealed = {.end = progress.sealed_through},
-          .dropped_from = progress.frontier(),
-          .last_erasure = progress.last_erasure};
-}
-
-Edit PullPlanner::set_apart(Progress& progress) const {
-  progress.is_slow = true;
-  return drop_open(progress);
-}
-
-void PullPlanner::follow_pause(Progress& progress, Instant now, Effects& effects) const {
+void PullPlanner::follow_pause(Progress& progress, Instant now) {
   if (now >= progress.paused_until) {
     if (progress.phase == Phase::kPaused) progress.phase = Phase::kCatchingUp;
   } else if (progress.phase != Phase::kPaused && progress.sealed_through != kBeginningOfTime) {
     progress.phase = Phase::kPaused;
-    progress.sealing_by.reset();
-    effects.edits.push_back(drop_open(progress));
+    progress.updating = progress.reading = progress.refreshing = {};
   }
 }
 
@@ -228,11 +209,12 @@ Edit PullPlanner::suspend(Progress& progress, Instant now) {
   return edit;
 }
 
-Edit PullPlanner::shed(PaneSetId id, Edit::Kind kind, Instant now) {
-  Progress& progress = sets_.at(id);
-  if (kind != Edit::Kind::kRefresh) return suspend(progress, now);
-  progress.refresh_from = now + kSuspension;
-  return drop_open(progress);
+// Seals then read their own time, and readers compute open windows from the records.
+Edit PullPlanner::crowd(Progress& progress, Instant now) {
+  progress.slices_from = progress.tails_from = now + kSuspension;
+  progress.reading = {};
+  if (progress.open.end() > progress.sealed_through) progress.updating = {};
+  return progress.finish(progress.edit(Edit::Kind::kOpen), progress.open.drop_from(kBeginningOfTime));
 }
 
 bool PullPlanner::is_behind(PaneSetId id, Timestamp watermark) const {
@@ -263,8 +245,8 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
                            : std::optional(unavailable_since_.value_or(moment.now));
   for (auto& [id, progress] : sets_) {
     if (progress.phase == Phase::kRestoring) continue;
-    follow_pause(progress, moment.now, effects);
-    if (progress.phase != Phase::kPaused && !progress.sealing_by)
+    follow_pause(progress, moment.now);
+    if (progress.phase != Phase::kPaused && !progress.is_sealing())
       keep_up_with_clock(progress, moment, effects);
   }
   std::map<std::set<partition::TableId>, std::vector<Progress*>> together;
@@ -288,12 +270,17 @@ void PullPlanner::start_rounds(std::span<Progress* const> sets, const Moment& mo
     effects.wake_at = std::min(effects.wake_at, state.resting_until);
     return false;
   };
-  for (const Lane lane : {Lane::kRevisions, Lane::kLargeRevisions, Lane::kBacklog}) {
-    if (is_free(lane)) start_refresh(lane, sets, moment, effects);
+  // A seal whose time the read mark has just passed then waits for that slice, which all sets share.
+  for (const Lane lane : {Lane::kSlices, Lane::kLargeSlices}) {
+    if (is_free(lane)) start_slice(lane, sets, moment, effects);
   }
   for (const Lane lane : {Lane::kFinals, Lane::kLargeFinals, Lane::kBacklog}) {
     if (is_free(lane)) start_seal(lane, sets, moment, effects);
   }
+  for (const Lane lane : {Lane::kRevisions, Lane::kLargeRevisions}) {
+    if (is_free(lane)) start_refresh(lane, sets, moment, effects);
+  }
+  if (is_free(Lane::kBacklog)) start_slice(Lane::kBacklog, sets, moment, effects);
 }
 
 void PullPlanner::keep_up_with_clock(Progress& progress, const Moment& moment, Effects& effects) {
@@ -323,7 +310,7 @@ void PullPlanner::keep_up_with_clock(Progress& progress, const Moment& moment, E
   }
   if (progress.phase == Phase::kCatchingUp &&
       progress.sealed_through >= progress.sealable_under(marks.seal()))
-    progress.phase = Phase::kCaughtUp;
+    progress.phase = Phase::kLive;
   if (!is_new && !is_void && marks.seal() <= progress.sealed_through + kLeapMin) return;
   const Timestamp from = start_for(set, marks.seal(), is_new ? kEndOfTime : progress.demand.finals_after);
   if (is_new || from > progress.sealed_through + kLeapMin) {
@@ -333,76 +320,30 @@ void PullPlanner::keep_up_with_clock(Progress& progress, const Moment& moment, E
   }
 }
 
+Pull PullPlanner::pull_for(Priority priority, const Moment& moment) const {
+  const partition::ClockState& marks = moment.clock.marks;
+  return {{.table = table_,
+           .purpose = PullTerms::Purpose::kSeal,
+           .shard = shard_,
+           .level = {.restated = marks.restatements_done()},
+           .priority = priority,
+           .last_loss = last_loss(marks.restatements_done(), marks)}};
+}
+
 void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment,
                              Effects& effects) {
-  const partition::ClockState& marks = moment.clock.marks;
-  Pull pull{{table_,
-             Purpose::kSeal,
-             shard_,
-             {.restated = marks.restatements_done()},
-             lane == Lane::kBacklog ? Priority::kScan : Priority::kPane}};
-  pull.terms.last_loss = last_loss(marks.restatements_done(), marks);
-  std::vector<Progress*> aligning;
-  std::vector<Progress*> others;
+  Pull pull = pull_for(lane == Lane::kBacklog ? Priority::kScan : Priority::kPane, moment);
   for (Progress* const one : sets) {
-    const Progress& progress = *one;
+    Progress& progress = *one;
     const Lane own = progress.phase != Phase::kLive || !progress.owed.empty() ? Lane::kBacklog
                      : progress.is_large                                      ? Lane::kLargeFinals
                                                                               : Lane::kFinals;
     const bool is_at_work =
         progress.phase != Phase::kRestoring && progress.sealed_through != kBeginningOfTime;
-    if (own == lane && is_at_work && !progress.sealing_by && is_in_step(progress.changes, marks))
-      (aligns_next(progress, moment) ? aligning : others).push_back(one);
+    if (own == lane && is_at_work && !progress.is_sealing() && is_in_step(progress.changes, moment.clock.marks))
+      add_to_seal(progress, moment, pull, effects);
   }
-  // A round has one snapshot of each partition, so it either aligns or goes on. Finals come first.
-  const auto seals_more = [&](const Progress* progress) {
-    return progress->sealable_under(marks.seal()) > progress->sealed_through;
-  };
-  if (aligning.empty() || std::ranges::any_of(others, seals_more)) {
-    std::ranges::copy_if(aligning, std::back_inserter(others),
-                         [](const Progress* one) { return !one->owed.empty(); });
-    for (Progress* const progress : others) add_to_seal(*progress, moment, pull, effects);
-  } else {
-    pull.terms.refreshed_at = aligning.front()->refreshed_at;
-    for (Progress* const progress : aligning) {
-      if (progress->refreshed_at == pull.terms.refreshed_at) add_to_alignment(*progress, pull);
-    }
-  }
-  start_round(lane, std::move(pull), moment, effects);
-}
-
-// Whether a final, a reader, a restatement or a purge waits for a round.
-bool PullPlanner::has_ordinary_seal(const Progress& progress, const Moment& moment) const {
-  const partition::ClockState& marks = moment.clock.marks;
-  const ChangesHeld& changes = progress.changes;
-  return progress.sealable_under(marks.seal()) > progress.sealed_through ||
-         progress.confirmations.is_wanted || (changes.purged < to_purge_ && changes.restated >= to_purge_) ||
-         (changes.restated != marks.restatements_done() && moment.now >= progress.restates_from);
-}
-
-// Revisions take turns with readers and restatements, so that none of them starves.
-bool PullPlanner::aligns_next(const Progress& progress, const Moment& moment) const {
-  if (!progress.is_aligning || !progress.can_align()) return false;
-  if (!progress.owed.empty()) return true;
-  return progress.sealable_under(moment.clock.marks.seal()) <= progress.sealed_through &&
-         !(progress.was_aligned_last && has_ordinary_seal(progress, moment));
-}
-
-// The refresh did not wait for any restatement, so the round claims none that the set lacks.
-void PullPlanner::add_to_alignment(Progress& progress, Pull& pull) const {
-  const Timestamp from = progress.sealed_through;
-  progress.sealing_by = next_round();
-  progress.seal_target = progress.sealing_through = from;
-  pull.sets.push_back({progress.set,
-                       {from, from},
-                       {},
-                       progress.is_unprivileged,
-                       {{progress.held_from, from},
-                        progress.changes.positions,
-                        first_of(*progress.set, progress.owed, progress.stretches)}});
-  partition::ReadLevel& level = pull.terms.level;
-  level.sealed_through = std::max(level.sealed_through, from);
-  level.restated = std::min(level.restated, progress.changes.restated);
+  start_round(Round::Kind::kSeal, lane, std::move(pull), moment, effects);
 }
 
 // Unless it has nothing to ask for.
@@ -410,104 +351,59 @@ void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pu
   const partition::ClockState& marks = moment.clock.marks;
   const PaneSet& set = *progress.set;
   const Timestamp from = progress.sealed_through;
-  const Timestamp target = std::max(from, progress.sealable_under(marks.seal()));
+  const Timestamp read_through = progress.open.end();
+  Timestamp target = progress.sealable_under(marks.seal());
+  if (progress.reading && target > read_through) target = sealable(set, read_through);
+  target = std::max(target, from);
+
   const ChangesHeld& changes = progress.changes;
   const bool restates = changes.restated != marks.restatements_done();
-  if (changes.stale.empty() && !has_ordinary_seal(progress, moment)) {
+  const bool purges = changes.purged < to_purge_ && changes.restated >= to_purge_;
+  if (target == from && changes.stale.empty() && !progress.confirmations.is_wanted && !purges &&
+      !(restates && moment.now >= progress.restates_from)) {
     if (restates) effects.wake_at = std::min(effects.wake_at, progress.restates_from);
     return;
   }
-  if (restates)
+  const bool is_urgent = target > from && progress.owed.empty() && !progress.is_refreshing_for_reader();
+  if (const Instant until = progress.updating.since + (is_urgent ? kRefreshHeadStart : kLongRefresh);
+      progress.updating && moment.now < until) {
+    effects.wake_at = std::min(effects.wake_at, until);
+    return;
+  }
+
+  const Timestamp seal = !progress.owed.empty()    ? from
+                         : target <= read_through ? target
+                                                   : seal_end(set, {read_through, target}, progress.stretches);
+  add_update(progress, seal, moment, pull).held.stale = first_of(set, progress.owed, progress.stretches);
+  progress.sealing_through = seal;
+  progress.seal_target = target;
+  if (progress.owed.empty()) pull.terms.level.confirmed |= progress.confirmations.begin(next_round());
+}
+
+Pull::Set& PullPlanner::add_update(Progress& progress, Timestamp seal, const Moment& moment, Pull& pull) const {
+  if (progress.changes.restated != moment.clock.marks.restatements_done())
     progress.restates_from =
         moment.now + std::min(kRestatingRestPerSet * std::ssize(sets_), kRestatingRestMax);
-  progress.sealing_by = next_round();
-  progress.seal_target = target;
-  progress.sealing_through = progress.owed.empty() ? seal_end(set, {from, target}, progress.stretches) : from;
-  pull.sets.push_back(
-      {progress.set,
-       {from, progress.sealing_through},
-       progress.sealing_through > from ? progress.receipts : std::vector<Receipt>(),
-       progress.is_unprivileged,
-       {{progress.held_from, from}, changes.positions, first_of(set, progress.owed, progress.stretches)}});
-  partition::ReadLevel& level = pull.terms.level;
-  level.sealed_through = std::max(level.sealed_through, progress.sealing_through);
-  if (progress.owed.empty()) level.confirmed |= progress.confirmations.begin(next_round());
+  progress.updating = {next_round(), moment.now};
+  progress.sealing_through.reset();
+  pull.terms.level.sealed_through = std::max(pull.terms.level.sealed_through, seal);
+  Pull::Set& asked = pull.sets.emplace_back(progress.empty_request());
+  asked.range = {std::min(progress.open.end(), seal), seal};
+  asked.held = {{progress.held_from, progress.sealed_through}, progress.changes.positions};
+  asked.open->held = progress.open.held();
+  return asked;
 }
 
-Instant PullPlanner::refresh_due(const Progress& progress, Lane lane, const Moment& moment) const {
-  const partition::ClockState& marks = moment.clock.marks;
-  if (progress.changes.last_loss != last_loss(marks.restatements_done(), marks)) return Instant::max();
-  if (lane == Lane::kBacklog) return progress.phase == Phase::kCaughtUp ? moment.now : Instant::max();
-  if (progress.phase != Phase::kLive || progress.is_large != (lane == Lane::kLargeRevisions))
-    return Instant::max();
-  Instant due = Instant::max();
-  if (!is_behind(progress.set->id, marks.seal())) {
-    // While finals lag, only a reader or an erasure is worth a scan out of turn.
-    if (is_warm(*progress.set, progress.sealed_through, marks.seal())) {
-      due = std::max(progress.demand.revise_at, revises_from_);
-      if (progress.sealed_through != kBeginningOfTime) due = std::min(due, progress.refresh_at);
-    }
-    const bool follows_erasure =
-        progress.open_erasure != last_erasure(marks) ||
-        (progress.last_erasure != progress.open_erasure && progress.has_sealed_erasure());
-    if (progress.refreshes.is_wanted || (progress.demand.revise_at != Instant::max() && follows_erasure))
-      due = moment.now;
-  }
-  // A partition that is lost or back changes the status of every window, which should not wait its turn.
-  const Instant probe_at =
-      (progress.is_slow ? progress.own_lanes : lanes_.at(progress.set->dimensions)).at(lane).ended_at +
-      moment.cadence.idle_period();
-  if (!missing_.empty()) due = std::min(due, probe_at);
-  if (unavailable_since_) due = std::min(due, std::max(probe_at, *unavailable_since_ + kElectionTime));
-  return std::max(due, progress.refresh_from);
-}
-
-void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment,
-                                Effects& effects) {
-  const uint32_t loss = last_loss(moment.clock.marks.restatements_done(), moment.clock.marks);
-  // A leader that loses its majority soon steps down, so only then need all show that they have one.
-  const partition::ReadLevel level{.confirmed = !missing_.empty() || unavailable_since_, .restated = loss};
-  Pull pull{{table_, Purpose::kRefresh, shard_, level, Priority::kRevision, kRefreshPeriod}};
-  pull.terms.last_loss = loss;
-  for (Progress* const one : sets) {
-    Progress& progress = *one;
-    const Instant due = refresh_due(progress, lane, moment);
-    if (!Cadence::has_come(due, moment.now)) {
-      effects.wake_at = std::min(effects.wake_at, due);
-      continue;
-    }
-    pull.sets.push_back(
-        {progress.set, {.begin = progress.frontier()}, progress.receipts, progress.is_unprivileged});
-    pull.terms.age_max = std::min(pull.terms.age_max, progress.demand.revise_every / 4);
-    if (progress.open_erasure != last_erasure(moment.clock.marks)) {
-      pull.terms.age_max = 0us;
-      // Leaders would otherwise read anew for each shard, and the shards' revisions would seldom agree.
-      if (shard_.count > 1) pull.terms.level.confirmed = pull.terms.together = true;
-    }
-    if (!progress.set->dimensions.empty() && progress.demand.revise_at != Instant::max() &&
-        Cadence::has_come(progress.demand.revise_at, moment.now)) {
-      const Duration head_start = std::min(kRevisionHeadStart, progress.demand.revise_every / 2);
-      // Counted from when it was due, so that a revision which keeps failing holds up nothing.
-      progress.restates_from = std::max(progress.restates_from, progress.demand.revise_at + head_start);
-    }
-    if (!progress.refreshes.begin(next_round())) continue;
-    pull.terms.level.confirmed = true;
-    pull.terms.age_max = 0us;
-    pull.terms.priority = Priority::kPane;
-  }
-  if (pull.sets.empty()) return;
-  for (const auto& [id, progress] : sets_) {
-    if (progress.phase != Phase::kPaused) pull.terms.kept_sets.push_back(id);
-  }
-  start_round(lane, std::move(pull), moment, effects);
-}
-
-void PullPlanner::start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects) {
+void PullPlanner::start_round(Round::Kind kind, Lane lane, Pull pull, const Moment& moment, Effects& effects) {
   if (pull.sets.empty()) return;
   last_round_ = next_round();
   pull.terms.is_apart = is_slow(pull.sets[0].set->id);
   pull.terms.together |= moment.now < together_until_;
-  lane_of(effects.rounds.emplace_back(last_round_, lane, moment.now, std::move(pull),
+  for (const Pull::Set& asked : pull.sets) {
+    if (kind != Round::Kind::kSlice)
+      sets_.at(asked.set->id).refresh_at = moment.cadence.after(moment.now, kUpdateGap, kUpdateStep);
+  }
+  lane_of(effects.rounds.emplace_back(last_round_, kind, lane, moment.now, std::move(pull),
                                       last_erasure(moment.clock.marks)))
       .is_busy = true;
 }
@@ -518,93 +414,122 @@ PullPlanner::LaneState& PullPlanner::lane_of(const Round& round) {
 }
 
 std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled, const Moment& moment) {
-  const bool is_seal = round.pull.terms.purpose == Purpose::kSeal;
-  const bool has_failed = !pulled || (is_seal && (!pulled->missing.empty() || !pulled->is_consistent));
+  const bool is_refresh = round.kind == Round::Kind::kRefresh;
+  const bool has_failed = !pulled || !pulled->is_consistent || (!is_refresh && !pulled->missing.empty());
   if (has_failed) lane_of(round).resting_until = moment.now + kRetryDelay;
-  if (!has_failed && !is_seal) missing_ = pulled->missing;
+  if (pulled && is_refresh) missing_ = pulled->missing;
+  if (!has_failed && round.kind == Round::Kind::kSlice) note_records(*pulled, moment.now);
 
   std::vector<Edit> edits;
   for (size_t i = 0; i < round.pull.sets.size(); ++i) {
     const Pull::Set& asked = round.pull.sets[i];
-    const auto found = sets_.find(asked.set->id);
-    if (found == sets_.end()) continue;
-    Progress& progress = found->second;
+    const auto known = sets_.find(asked.set->id);
+    if (known == sets_.end()) continue;
+    Progress& progress = known->second;
     std::optional<Edit> edit;
-    const bool is_refused = !has_failed && pulled->sets[i].is_suspended;
-    if (is_refused) progress.paused_until = std::max(progress.paused_until, moment.now + kPauseAfterRefusal);
-    if (is_seal && progress.sealing_by == round.id) {
-      progress.sealing_by.reset();
-      if (!has_failed && !is_refused) {
-        edit = absorb_seal(progress, round, asked, std::move(pulled->sets[i]), *pulled, moment);
-      } else if (!is_empty(asked.range)) {
-        // Refreshes have meanwhile left the range to this seal, so without it the open panes have a gap.
-        edit = drop_open(progress);
-      }
-    } else if (!is_seal && !has_failed && !is_refused && round.id > progress.receipts_since) {
-      edit = absorb_refresh(progress, round, asked, std::move(pulled->sets[i]), moment);
+    if (PanesFound* const found = has_failed ? nullptr : &pulled->sets[i]; found == nullptr) {
+      // It is asked for again.
+    } else if (found->is_suspended) {
+      progress.paused_until = std::max(progress.paused_until, moment.now + kPauseAfterRefusal);
+    } else if (found->is_slow) {
+      progress.is_slow = true;
+    } else if (is_refresh) {
+      edit = absorb_refresh(progress, round, asked, *found, *pulled, moment);
+      // If that has not given a reader its panes, it had better compute its windows from the records.
+      if (moment.now - round.started >= kLongRefresh || !missing_.empty()) progress.refreshes.absorb(round.id);
+    } else if (progress.updating.end(round.id)) {
+      edit = absorb_seal(progress, round, asked, *found, *pulled, moment);
+    } else if (progress.reading.end(round.id)) {
+      edit = absorb_slice(progress, round, asked.open->slice, *found, *pulled, moment);
     }
     if (edit) edits.push_back(std::move(*edit));
+    for (Awaited* awaited : {&progress.updating, &progress.reading, &progress.refreshing}) awaited->end(round.id);
     progress.refreshes.end(round.id);
     progress.confirmations.end(round.id);
   }
   return edits;
 }
 
-Edit PullPlanner::absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked,
-                              PanesFound found, const Pulled& pulled, const Moment& moment) {
+std::optional<Edit> PullPlanner::absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked,
+                                             PanesFound& found, const Pulled& pulled, const Moment& moment) {
   const TimeRange range = asked.range;
-  invariant(range.begin == progress.sealed_through, "seals leave no gap");
+  if (found.is_too_much) {
+    if (progress.open.has_panes()) return crowd(progress, moment.now);
+    if (progress.stretches.note_too_much(time_read(asked))) return std::nullopt;
+    return suspend(progress, moment.now);
+  }
   const bool rereads = !asked.held.stale.empty();
-  if (found.is_slow) return set_apart(progress);
-  if (found.is_too_much)
-    return progress.stretches.note_too_much(time_read(asked)) ? drop_open(progress)
-                                                              : suspend(progress, moment.now);
   if (range.end < progress.seal_target || rereads) {
     progress.stretches.note_reply(time_read(asked), found, pulled.partitions);
   } else if (progress.phase == Phase::kCatchingUp) {
-    progress.phase = Phase::kCaughtUp;
+    progress.phase = Phase::kLive;
   }
-  progress.is_large |= !rereads && range.end - range.begin <= kLivePaneMax && cells_in(found) > kLargeCells;
-  progress.sealed_through = range.end;
+  progress.is_large |= !rereads && range.end - range.begin <= kLivePaneMax && is_large(found.panes);
+  return absorb_update(progress, round, asked, found, pulled, moment);
+}
+
+Edit PullPlanner::absorb_update(Progress& progress, const Round& round, const Pull::Set& asked,
+                                PanesFound& found, const Pulled& pulled, const Moment& moment) const {
+  const PaneSet& set = *progress.set;
+  const Timestamp from = progress.sealed_through;
+  invariant(asked.held.range.end == from, "an update is of the panes that it was asked for");
+  const bool is_understood = found.open.partitions == pulled.partitions;
+  Timestamp seal = asked.range.end;
+  Timestamp through = asked.open->held.empty() ? from : asked.open->held.back().range.end;
+
+  TimeRange dropped = OpenTime::kNothing;
+  if (const Timestamp unknown = is_understood ? found.open.unknown_from : from;
+      through > from && unknown < through) {
+    through = std::max(from, open_pane_at(set, std::max(unknown, from)).begin);
+    seal = std::min(seal, through);
+    leave_out_from(through, found);
+    dropped = progress.open.drop_from(through);
+    note_unknown_changes(progress, moment.now);
+  }
+  const OpenVersion version = is_understood ? OpenVersion::of(found.open) : OpenVersion();
+  const TimeRange replaced = progress.open.bring_up(set, seal, through, {pulled.cut, version});
+  progress.sealed_through = seal;
 
   // The partitions may have heard of a cutoff that this node has not, or the other way round.
   const Timestamp cutoff = std::max(pulled.cutoff, moment.clock.marks.cutoff);
-  Edit edit{progress.set->id,
-            is_empty(range) ? Edit::Kind::kRestate : Edit::Kind::kSeal,
-            {std::min(unexpired_from(*progress.set, asked.held.range.begin, cutoff), range.end), range.end}};
-  if (found.receipts_honoured < asked.receipts.size()) {
-    forget_open(progress);
-    edit.dropped_from = range.begin;
-  }
-  edit.added = std::move(found.panes);
+  Edit edit{set.id,
+            seal == from ? Edit::Kind::kUpdate : Edit::Kind::kSeal,
+            {std::min(unexpired_from(set, asked.held.range.begin, cutoff), seal), seal},
+            replaced,
+            std::move(found.panes)};
   absorb_changes(progress, round, asked, std::move(found.changes), edit);
-  return edit;
+  // Later panes may have been read before the erasure.
+  if (edit.purges) {
+    dropped = progress.open.drop_from(std::max(seal, through));
+    progress.reading = {};
+  }
+  return progress.finish(std::move(edit), is_empty(dropped) ? replaced : dropped);
 }
 
 void PullPlanner::absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked,
                                  ChangesFound found, Edit& edit) const {
   ChangesHeld& changes = progress.changes;
+  const Timestamp seam = asked.held.range.end;
   progress.sealable = found.seal == kEndOfTime ? asked.range.end : sealable(*progress.set, found.seal);
-  const bool goes_forward = asked.held.stale.empty();
+  const bool goes_forward = progress.owed.empty();
   if (goes_forward) {
     // What was stale after the last such round has been read again.
     edit.purges = changes.purged < to_purge_ && changes.restated >= to_purge_;
     if (edit.purges) changes.purged = changes.restated;
-    progress.was_aligned_last = round.pull.terms.refreshed_at.has_value();
-    if (!progress.was_aligned_last) changes.restated = round.pull.terms.level.restated;
+    changes.restated = round.pull.terms.level.restated;
     progress.confirmations.absorb(round.id);
-    progress.needed_from = std::max(progress.needed_from, progress.set->needed_from(asked.range.begin));
+    progress.needed_from = std::max(progress.needed_from, progress.set->needed_from(seam));
   }
   changes.last = std::max({changes.last, changes.restated, found.last});
   changes.positions = std::move(found.positions);
   // A stretch is stale as a whole, since its panes may be joined.
-  if (const Timestamp seam = asked.range.begin; goes_forward && changes.stale.overlaps({seam - 1us, seam}))
+  if (goes_forward && changes.stale.overlaps({seam - 1us, seam}))
     changes.stale.add({seam, progress.set->between_edges(seam - 1us).end});
   changes.stale.remove(asked.held.stale);
   changes.stale.add(found.marked);
   if (progress.may_be_thinned) {
     const TimeRanges thinned =
-        found.marked.within({.end = thinnable_once_sealed(*progress.set, asked.range.begin)});
+        found.marked.within({.end = thinnable_once_sealed(*progress.set, seam)});
     if (!thinned.empty()) changes.stale.add({asked.held.range.begin, thinned.list.back().end});
   }
   // What only history needs is not worth a scan. Readers recompute those windows if they want them.
@@ -627,57 +552,14 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
   edit.status = status_of(progress);
 }
 
-std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round& round,
-                                                const Pull::Set& asked, PanesFound found,
-                                                const Moment& moment) {
-  if (found.is_slow) return set_apart(progress);
-  // What has been sealed meanwhile, or is being, gets its own records, by the same receipts.
-  const Timestamp frontier = progress.frontier();
-  std::erase_if(found.panes, [&](const PackedPane& pane) { return pane.range.end <= frontier; });
-  if (std::ranges::any_of(found.panes, [&](const PackedPane& pane) { return pane.range.begin < frontier; }))
-    return {};
-
-  if (progress.phase == Phase::kCaughtUp) progress.phase = Phase::kLive;
-  progress.refresh_at = moment.cadence.after(round.started, kRefreshPeriod / 2, kRefreshPeriod);
-  if (std::exchange(progress.open_erasure, round.last_erasure) != round.last_erasure)
-    progress.erased_from = frontier;
-  if (progress.has_sealed_erasure()) progress.last_erasure = progress.open_erasure;
-  progress.refreshes.absorb(round.id);
-  if (progress.refreshes.absorbed == round.id)
-    progress.lacked_changes = lacks_any(progress.changes, found.changes.positions);
-  if (found.is_too_much) {
-    progress.refresh_from = moment.now + kRefreshPeriod;
-    return drop_open(progress);
-  }
-  progress.is_large |=
-      progress.open != Open::kNone && found.receipts_honoured > 0 && cells_in(found) > kLargeCells;
-  progress.open = missing_.empty() ? Open::kWhole : Open::kPartial;
-  progress.receipts = std::move(found.receipts);
-  if (!progress.set->dimensions.empty()) progress.refreshed_at = std::move(found.changes.positions);
-  progress.receipts_since = last_round_;
-  const bool adds = found.receipts_honoured == asked.receipts.size();
-  Edit edit{progress.set->id,
-            Edit::Kind::kRefresh,
-            {.end = progress.sealed_through},
-            adds ? kEndOfTime : frontier,
-            std::move(found.panes),
-            missing_.empty() ? std::optional(Freshness{progress.refreshes.absorbed, frontier,
-                                                       progress.lacked_changes, found.changes.stamp})
-                             : std::nullopt};
-  edit.last_erasure = progress.last_erasure;
-  for (const Receipt& receipt : progress.receipts)
-    edit.open_series += receipt.corrections.value_or(XXH3_64bits(&receipt.series, sizeof receipt.series));
-  return edit;
-}
-
 void PullPlanner::end(const Round& round, const Moment& moment) {
   LaneState& lane = lane_of(round);
   invariant(std::exchange(lane.is_busy, false), "a round ends once");
   lane.ended_at = moment.now;
-  if (round.pull.terms.purpose == Purpose::kSeal) return;
-  const bool rests = round.lane == Lane::kLargeRevisions && round.pull.terms.age_max > 0us;
+  if (round.kind != Round::Kind::kRefresh) return;
+  const bool rests = round.lane == Lane::kLargeRevisions && round.pull.terms.priority == Priority::kRevision;
   const Duration rest =
-      rests ? kRestPerLargeRound * std::min<Duration>(moment.now - round.started, kRefreshPeriod) : 0us;
+      rests ? kRestPerLargeRound * std::min<Duration>(moment.now - round.started, kLivePaneMax) : 0us;
   lane.resting_until =
       std::max({lane.resting_until, moment.now + rest, round.started + moment.cadence.spacing});
 }

@@ -5,27 +5,31 @@
 //
 //   kRestoring   Its sealed set is being fetched. It then goes live, or catches up if that is far behind.
 //   kCatchingUp  It seals a backlog, at a low priority.
-//   kCaughtUp    It has reached the watermark. Its first refresh will read all its open records.
 //   kLive        It follows the watermark.
 //   kSuspended   It has outgrown its memory, and will start from nothing in a minute.
-//   kPaused      It is suspended for lack of processors. It keeps its sealed panes, and will catch up from
-//   there.
+//   kPaused      It is suspended for lack of processors. It keeps its panes, and will catch up from there.
+//
+// There are three kinds of round:
+//
+//   kSlice    Reads the time that the read mark has passed, ahead of the seal. See OpenTime.
+//   kSeal     *Updates* the set: its deltas bring all panes but the tail to one cut, so a change counts once.
+//             It seals as far as the watermark allows, and reads what no slice has. A restatement or a reader
+//             may ask for one that seals nothing new.
+//   kRefresh  Updates the set and reads its tail, from the same snapshots, for revisions and readers. It does
+//             without the partitions that have no leader, and so finds out which those are.
+//
+// A set has one update at a time, and an answer is applied only to the panes that it was asked for. Sealed
+// stretches that no delta can bring to the cut are *stale*, and a set reads them again before it goes on. Open
+// panes are dropped instead.
 //
 // One round asks for many sets, in one message to each leader. Rounds run in lanes, one at a time in each, so
 // that finals never wait for revisions, small sets for large ones, or live sets for those that are catching
 // up. A set whose expressions are slow has lanes of its own. So have those that join the same dimensions,
 // since a dimension may be out of reach.
-//
-// A set's sealed panes change only by its seal rounds, one at a time. Each brings all of them to one place in
-// every partition's log, so a change counts once. A restatement or a reader may ask for such a round that
-// seals nothing new. Stretches that no delta can bring there are *stale*. A set reads them again before it
-// goes on.
-//
-// A revision joins sealed panes with open ones, so both must join the same rows. If a dimension's change lies
-// between them, the set *aligns*: its seal rounds name the snapshots of the refresh, until it is there.
 #pragma once
 
 #include "partition/clock/reading.h"
+#include "window/merging/open_time.h"
 #include "window/merging/sealed_panes.h"
 #include "window/source/pull.h"
 #include "window/source/stretches.h"
@@ -48,14 +52,6 @@ struct Cadence {
 
 enum class RoundId : uint64_t {};
 
-// Says that the open panes from `from` on have every record that was acknowledged before a round began.
-struct Freshness {
-  RoundId round;
-  Timestamp from;
-  bool lacks_changes = false;  // Whether the partitions then had changes that the sealed panes lacked.
-  DimensionStamp stamp;
-};
-
 // What a set's sealed panes are good for.
 struct SealedStatus {
   ChangesHeld changes;
@@ -74,33 +70,42 @@ struct SealedStatus {
 struct Edit {
   enum class Kind : uint8_t {
     kStart,    // `added` are all its sealed panes.
-    kSeal,     // `added` complete the panes up to `sealed.end`.
-    kRestate,  // Only sealed panes change.
-    kRefresh,  // Only open panes change.
+    kSeal,     // Its panes are now sealed up to `sealed.end`.
+    kUpdate,   // They take in deltas, and no more are sealed.
+    kSlice,    // `added` have been read ahead of the seal.
+    kOpen,     // The tail changes, or open panes are dropped.
   };
+
+  bool is_of_sealed_panes() const { return kind != Kind::kSlice && kind != Kind::kOpen; }
 
   PaneSetId set;
   Kind kind;
-  TimeRange sealed;                     // Its sealed panes are whole at most from here, and exactly to there.
-  Timestamp dropped_from = kEndOfTime;  // Panes from here on go first.
+  TimeRange sealed;  // Its sealed panes are whole at most from here, and exactly to there.
+  TimeRange dropped = OpenTime::kNothing;  // The panes that start here go first.
   std::vector<PackedPane> added;
-  std::optional<Freshness> freshness;
+  OpenStatus open;
+  RoundId refreshed_by{};  // All its panes have every record that was acknowledged before this round began.
   Timestamp thinned_before = kBeginningOfTime;  // With kStart: as in SealedState.
-  // Not with kRefresh.
+  // If it is of sealed panes.
   SealedStatus status;
-  std::vector<PackedPane> deltas;  // Of the panes that were sealed already.
+  std::vector<PackedPane> deltas;  // Of the panes that it had, sealed or open.
   TimeRanges read_again;           // `added` replace those of these stretches.
   bool may_thin = false;
   std::vector<Removal> removals;
-  bool purges = false;        // See purge.h.
-  uint64_t open_series = 0;   // With kRefresh: as in AsOf.
-  uint32_t last_erasure = 0;  // With kRefresh: no pane, sealed or open, then has what that erasure took.
+  bool purges = false;  // See purge.h.
+
+  // If windows may be revised after it.
+  struct Revision {
+    Instant due_at;         // The moment whose revision it is, even if that has waited for a slice.
+    uint32_t last_erasure;  // No pane, sealed or open, has what that erasure took.
+  };
+  std::optional<Revision> revision;
 };
 
 class PullPlanner {
  public:
-  enum class Phase : uint8_t { kRestoring, kCatchingUp, kCaughtUp, kLive, kSuspended, kPaused };
-  enum class Lane : uint8_t { kFinals, kLargeFinals, kRevisions, kLargeRevisions, kBacklog };
+  enum class Phase : uint8_t { kRestoring, kCatchingUp, kLive, kSuspended, kPaused };
+  enum class Lane : uint8_t { kFinals, kLargeFinals, kSlices, kLargeSlices, kRevisions, kLargeRevisions, kBacklog };
 
   struct Moment {
     Instant now;
@@ -109,11 +114,14 @@ class PullPlanner {
   };
 
   struct Round {
+    enum class Kind : uint8_t { kSlice, kSeal, kRefresh };
+
     RoundId id;
+    Kind kind;
     Lane lane;
     Instant started;
     Pull pull;
-    uint32_t last_erasure = 0;  // The open panes of a refresh lack what that took.
+    uint32_t last_erasure = 0;  // Its answer lacks what that took.
   };
 
   struct Effects {
@@ -141,7 +149,7 @@ class PullPlanner {
   void allow_thinning(PaneSetId id) { sets_.at(id).may_be_thinned = true; }
   // Where its sealed panes begin after an edit. It asks for no changes before that.
   void set_held_from(PaneSetId id, Timestamp time) { sets_.at(id).held_from = time; }
-  // Has every live set's open panes pulled out of turn.
+  // Has every live set refreshed out of turn.
   void refresh_now();
   void purge_through(uint32_t restated) { to_purge_ = std::max(to_purge_, restated); }
   void pause_until(PaneSetId id, Instant until) { sets_.at(id).paused_until = until; }
@@ -156,8 +164,11 @@ class PullPlanner {
   std::vector<Edit> absorb(const Round& round, Result<Pulled> pulled, const Moment& moment);
   // Frees the round's lane, once its edits have been applied or it has failed.
   void end(const Round& round, const Moment& moment);
-  // For a set whose memory is over its share after an edit of this kind.
-  Edit shed(PaneSetId id, Edit::Kind kind, Instant now);
+  // Whether absorb() would take in the deltas that this round has for the set.
+  bool is_updated_by(PaneSetId id, RoundId round) const { return sets_.at(id).updating.round == round; }
+  // These are for a set whose memory is over its share. Each lasts a minute.
+  Edit drop_open(PaneSetId id, Instant now) { return crowd(sets_.at(id), now); }
+  Edit suspend(PaneSetId id, Instant now) { return suspend(sets_.at(id), now); }
 
   RoundId last_round() const { return last_round_; }
   // A reader of open windows needs a refresh that begins after `round`, and one that must count the latest
@@ -166,19 +177,13 @@ class PullPlanner {
   void ask_for_changes(PaneSetId id, RoundId round) { ask(sets_.at(id).confirmations, round); }
   // And one that must count a restatement does not wait until the set's rest is over.
   void ask_for_restatement(PaneSetId id);
-  // A revision needs its sealed panes at the snapshots of the last refresh. False if it has said so already.
-  bool start_aligning(PaneSetId id) { return !std::exchange(sets_.at(id).is_aligning, true); }
-  void stop_aligning(PaneSetId id) { sets_.at(id).is_aligning = false; }
-  // Whether further rounds may bring them there. They never go back.
-  bool can_align(PaneSetId id) const { return sets_.at(id).can_align(); }
-  bool is_sealing(PaneSetId id) const { return sets_.at(id).sealing_by.has_value(); }
   // Whether those have given step() something new to do.
   bool is_asked() const { return is_asked_; }
   bool was_refreshed_after(PaneSetId id, RoundId round) const {
     return sets_.at(id).refreshes.absorbed > round;
   }
-  // Whether the open panes have all that every partition had at the last refresh.
-  bool has_open_panes(PaneSetId id) const { return sets_.at(id).open == Open::kWhole; }
+  // Whether an edit has been made for the last of those. If not, it could not give the reader its panes.
+  bool is_fresh(PaneSetId id) const { return sets_.at(id).refreshed_by == sets_.at(id).refreshes.absorbed; }
 
   bool is_slow(PaneSetId id) const { return sets_.at(id).is_slow; }
   bool has(PaneSetId id) const { return sets_.contains(id); }
@@ -186,12 +191,13 @@ class PullPlanner {
   Phase phase(PaneSetId id) const { return sets_.at(id).phase; }
   // Whether a reader had better not wait for its finals, or its open panes.
   bool is_behind(PaneSetId id, Timestamp watermark) const;
-  bool is_crowded(PaneSetId id, Instant now) const { return now < sets_.at(id).refresh_from; }
+  bool is_crowded(PaneSetId id, Instant now) const { return now < sets_.at(id).tails_from; }
   // The partitions that the last refresh could not reach.
   const std::vector<partition::PartitionId>& missing() const { return missing_; }
 
  private:
-  enum class Open : uint8_t { kNone, kPartial, kWhole };
+  // A refresh that takes longer is not repeated at once.
+  static constexpr Duration kLongRefresh = 1s;
 
   struct LaneState {
     bool is_busy = false;
@@ -206,22 +212,35 @@ class PullPlanner {
     bool begin(RoundId round);
     void absorb(RoundId round) { absorbed = begun == round ? round : absorbed; }
     void end(RoundId round) { begun = begun == round ? absorbed : begun; }
+    // The last one's panes are gone, so whoever still waits must ask again.
+    void forget() { end(std::exchange(absorbed, {})); }
 
     bool is_wanted = false;  // A reader waits for one that has yet to begin.
     RoundId begun{};         // The last, unless it came to nothing.
     RoundId absorbed{};
   };
 
+  // A round whose answer a set is waiting for. Once this no longer names it, that answer is of no use.
+  struct Awaited {
+    explicit operator bool() const { return round != RoundId(); }
+    // False if it is another.
+    bool end(RoundId id) { return round == id && (*this = {}, true); }
+
+    RoundId round{};
+    Instant since;
+  };
+
   struct Progress {
-    // Where the open panes begin that refreshes may change.
-    Timestamp frontier() const { return sealing_by ? sealing_through : sealed_through; }
     // As sealable(). Every step asks, and the watermark has mostly not moved past an edge.
     Timestamp sealable_under(Timestamp watermark) const;
-    // Whether `open_erasure` has reached the other panes too.
-    bool has_sealed_erasure() const {
-      return wholly_restated >= open_erasure && sealed_through >= erased_from;
-    }
-    bool can_align() const;
+    bool is_sealing() const { return updating && sealing_through.has_value(); }
+    bool is_refreshing_for_reader() const { return refreshing && refreshes.begun == refreshing.round; }
+    // Asks for nothing yet.
+    Pull::Set empty_request() const;
+    // An edit that changes nothing yet.
+    Edit edit(Edit::Kind kind) const { return {set->id, kind, {.end = sealed_through}}; }
+    // Completes an edit that has changed `open`.
+    Edit finish(Edit edit, TimeRange dropped);
 
     SharedPaneSet set;
     mutable TimeRange around_watermark{kEndOfTime, kEndOfTime};  // For which that is its beginning.
@@ -250,52 +269,75 @@ class PullPlanner {
     DimensionStamp stamp;               // Likewise.
     bool lacks_rejoin = false;          // Likewise.
     Stretches stretches{*set};
-    std::optional<RoundId> sealing_by;
-    Timestamp sealing_through;
-    Timestamp seal_target;  // As far as the watermark would have let that round go.
+    Awaited updating;
+    std::optional<Timestamp> sealing_through;  // If that is a seal round.
+    Timestamp seal_target;                     // As far as the watermark would have let it go.
 
-    Open open = Open::kNone;
-    std::vector<Receipt> receipts;  // For the open panes.
-    RoundId receipts_since{};       // A refresh that is not later than this was based on others.
+    OpenTime open;
+    Awaited reading;  // A slice.
+    Instant slices_from;
+    Duration rest_after_drop{};  // It grows while changes that no delta tells keep coming.
+    Instant dropped_at;
+    std::optional<Instant> busy_slice_at;  // When the last slice came, if the table was busy.
+
+    Awaited refreshing;
+    bool refresh_revises = false;  // Whether that round is to allow a revision.
+    Instant refresh_due_at;        // As in Edit::Revision.
+    Instant tails_from;
+    Instant revises_from;
+    int whole_tails_left = 0;  // After one could not be added to.
     ReaderRounds refreshes;
-    bool lacked_changes = false;   // At the last of those.
-    ChangePositions refreshed_at;  // Of the last refresh, if the set joins.
-    bool is_aligning = false;
-    bool was_aligned_last = false;  // By its last round that was not for stale stretches.
-    Instant refresh_at;             // Even if nobody wants revisions.
-    Instant refresh_from;
-    // That of the last refresh, which has reached the panes from `erased_from` on.
-    uint32_t open_erasure = 0;
-    Timestamp erased_from = kBeginningOfTime;
-    uint32_t last_erasure = 0;  // As in Edit.
+    RoundId refreshed_by{};  // As in Edit.
+    Instant refresh_at;      // Even if nobody wants revisions.
+
+    uint32_t asked_erasure = 0;  // That of the last round which allowed a revision.
+    uint32_t last_erasure = 0;   // As in Edit::Revision.
+    Instant erasure_asked_at;
+  };
+
+  // When a set's next refresh is due, and what for.
+  struct Refresh {
+    Instant at = Instant::max();
+    bool revises = false;
+    bool has_tail = false;
   };
 
   void ask(ReaderRounds& rounds, RoundId after);
   static SealedStatus status_of(const Progress& progress);
   Edit start(Progress& progress, PaneCopy sealed, Timestamp watermark);
-  void forget_open(Progress& progress) const;
   void keep_up_with_clock(Progress& progress, const Moment& moment, Effects& effects);
+  static void follow_pause(Progress& progress, Instant now);
+  Edit suspend(Progress& progress, Instant now);
+  static Edit crowd(Progress& progress, Instant now);
   // `sets` share their lanes.
   void start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  Pull pull_for(Priority priority, const Moment& moment) const;
+  void start_round(Round::Kind kind, Lane lane, Pull pull, const Moment& moment, Effects& effects);
+  LaneState& lane_of(const Round& round);
+
   void start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   void add_to_seal(Progress& progress, const Moment& moment, Pull& pull, Effects& effects) const;
-  bool has_ordinary_seal(const Progress& progress, const Moment& moment) const;
-  bool aligns_next(const Progress& progress, const Moment& moment) const;
-  void add_to_alignment(Progress& progress, Pull& pull) const;
-  void start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
-  Instant refresh_due(const Progress& progress, Lane lane, const Moment& moment) const;
-  void start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects);
-  Edit absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked, PanesFound found,
-                   const Pulled& pulled, const Moment& moment);
+  Pull::Set& add_update(Progress& progress, Timestamp seal, const Moment& moment, Pull& pull) const;
+  std::optional<Edit> absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked,
+                                  PanesFound& found, const Pulled& pulled, const Moment& moment);
+  Edit absorb_update(Progress& progress, const Round& round, const Pull::Set& asked, PanesFound& found,
+                     const Pulled& pulled, const Moment& moment) const;
   void absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked, ChangesFound found,
                       Edit& edit) const;
+
+  // These are in pull_planner_open.cpp.
+  void start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  void note_records(const Pulled& slices, Instant now);
+  std::optional<Edit> absorb_slice(Progress& progress, const Round& round, TimeRange slice, PanesFound& found,
+                                   const Pulled& pulled, const Moment& moment) const;
+  static void note_unknown_changes(Progress& progress, Instant now);
+  Refresh next_refresh(const Progress& progress, Lane lane, const Moment& moment) const;
+  Refresh next_revision(const Progress& progress, const Moment& moment) const;
+  void start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   std::optional<Edit> absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
-                                     PanesFound found, const Moment& moment);
-  LaneState& lane_of(const Round& round);
-  Edit set_apart(Progress& progress) const;
-  Edit drop_open(Progress& progress) const;
-  void follow_pause(Progress& progress, Instant now, Effects& effects) const;
-  Edit suspend(Progress& progress, Instant now);
+                                     PanesFound& found, const Pulled& pulled, const Moment& moment);
+
+  bool is_missing_some() const { return !missing_.empty() || unavailable_since_; }
   RoundId next_round() const { return RoundId{std::to_underlying(last_round_) + 1}; }
 
   partition::TableId table_;
@@ -306,17 +348,20 @@ class PullPlanner {
   bool is_asked_ = false;
   Instant revises_from_;
   Instant together_until_;
+  Instant busy_until_;  // A slice has lately had many records.
   uint32_t to_purge_ = 0;
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.
 };
 
+// A set with more cells than this in one answer would hold up the others.
+bool is_large(std::span<const PackedPane> panes);
 // Whether panes with these changes can give finals. Nobody knows what a loss takes until it is done, and
 // their windows would lack their label if only a peer knew what a restatement changed.
 bool is_in_step(const ChangesHeld& changes, const partition::ClockState& marks);
 // Where a set can be sealed to under this watermark.
 Timestamp sealable(const PaneSet& set, Timestamp watermark);
-// Whether sealed panes of that reach are so recent that the leaders still have those that follow.
+// Whether sealed panes of that reach are so recent that a seal or two will bring them to the watermark.
 bool is_warm(const PaneSet& set, Timestamp sealed_through, Timestamp watermark);
 
 }  // namespace millrace::window

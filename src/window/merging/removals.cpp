@@ -32,30 +32,54 @@ bool is_whole(const PanesFound& found) {
          std::ranges::none_of(found.panes, [](const PackedPane& pane) { return pane.error.has_value(); });
 }
 
+bool is_open(const Pull::Set& asked, Timestamp time) {
+  const std::vector<OpenPanes>& held = asked.open->held;
+  return !held.empty() && TimeRange{held.front().range.begin, held.back().range.end}.contains(time);
+}
+
+// The panes that lose the removed records of that time together.
+TimeRange stretch_at(const Pull::Set& asked, Timestamp time) {
+  if (is_open(asked, time))
+    return intersection(open_pane_at(*asked.set, time), {asked.held.range.end, asked.open->held.back().range.end});
+  return intersection(asked.set->between_edges(time), time < asked.held.range.end ? asked.held.range : asked.range);
+}
+
+// Has the stretch read again.
+void give_up(const Pull::Set& asked, TimeRange stretch, PanesFound& found) {
+  if (is_open(asked, stretch.begin)) {
+    found.open.unknown_from = std::min(found.open.unknown_from, stretch.begin);
+  } else {
+    found.changes.marked.add(asked.set->between_edges(stretch.begin));
+  }
+}
+
 }  // namespace
 
 void plan_removals(const MergedPanes& panes, const Pull::Set& asked, PanesFound& found) {
   const PaneSnapshot& holding = panes.holding();
   ChangesFound& changes = found.changes;
-  std::map<Timestamp, std::vector<PackedPane>> by_stretch;
+  std::map<TimeRange, std::vector<PackedPane>> by_stretch;
   for (PackedPane& pane : std::exchange(changes.removed, {}))
-    by_stretch[asked.set->between_edges(pane.range.begin).begin].push_back(std::move(pane));
+    by_stretch[stretch_at(asked, pane.range.begin)].push_back(std::move(pane));
 
-  const bool keeps_open_panes = found.receipts_honoured == asked.receipts.size();
-  for (const auto& [begin, removed] : by_stretch) {
-    const TimeRange whole = asked.set->between_edges(begin);
-    const TimeRange stretch = intersection(whole, {holding.sealed.begin, asked.range.end});
+  for (const auto& [stretch, removed] : by_stretch) {
+    // Open panes are about to be dropped from there on, with any that this answer adds.
+    if (stretch.end > found.open.unknown_from && stretch.begin >= asked.held.range.end) continue;
+    const TimeRange whole = asked.set->between_edges(stretch.begin);
     // Stale and thinned panes may lack the removed records, or the cells that those hid.
-    const bool is_exact = holding.sealed.end == asked.range.begin && !changes.marked.overlaps(whole) &&
-                          !holding.changes.stale.overlaps(whole) && begin >= holding.thinned_before &&
-                          begin >= holding.sealed.begin;
+    const bool is_exact =
+        holding.sealed.end == asked.held.range.end &&
+        (is_open(asked, stretch.begin) ||
+         (!changes.marked.overlaps(whole) && !holding.changes.stale.overlaps(whole) &&
+          whole.begin >= holding.thinned_before && whole.begin >= holding.sealed.begin));
     std::optional<Removal> removal;
     if (is_exact) {
+      // Where this answer has the first panes, the store has at most a tail.
+      const TimeRange stored = asked.range.contains(stretch.begin) ? OpenTime::kNothing : stretch;
       removal = plan_removal(panes.store(), *holding.panes, stretch, removed,
-                             {keeps_open_panes ? stretch : intersection(stretch, {.end = asked.range.begin}),
-                              starting_in(found.panes, stretch), starting_in(changes.deltas, stretch)});
+                             {stored, starting_in(found.panes, stretch), starting_in(changes.deltas, stretch)});
     }
-    removal ? changes.removals.push_back(std::move(*removal)) : changes.marked.add(whole);
+    removal ? changes.removals.push_back(std::move(*removal)) : give_up(asked, stretch, found);
   }
 }
 
@@ -65,6 +89,7 @@ Task<> read_lost_cells(const Context& context, const Pull& asked, Pulled& pulled
   Pull again{asked.terms};
   again.terms.purpose = PullTerms::Purpose::kOnce;
   again.terms.level.confirmed = false;
+  again.terms.age_max = {};
   std::vector<Batch> keys;
   size_t values_left = listed_values_max(context.runtime.memory());
   for (size_t set = 0; set < pulled.sets.size(); ++set) {
@@ -74,14 +99,14 @@ Task<> read_lost_cells(const Context& context, const Pull& asked, Pulled& pulled
     std::erase_if(changes.removals, [&](const Removal& removal) {
       if (removal.lost.rows == 0) return false;
       const size_t values = removal.lost.rows * removal.lost.columns.size();
-      // A set that was pulled a second time has other snapshots.
-      if (again.terms.as_of.value_or(changes.positions) != changes.positions || values > values_left) {
-        changes.marked.add(removal.stretch);
+      if (values > values_left) {
+        give_up(asked.sets[set], removal.stretch, pulled.sets[set]);
         return true;
       }
       again.terms.as_of = changes.positions;
+      if (removal.stretch.end > asked.sets[set].held.range.end && !pulled.cut.empty()) again.terms.at = pulled.cut;
       values_left -= values;
-      again.sets.push_back({asked.sets[set].set, removal.stretch, {}, asked.sets[set].is_unprivileged});
+      again.sets.push_back({.set = asked.sets[set].set, .range = removal.stretch, .is_unprivileged = asked.sets[set].is_unprivileged});
       keys.push_back(removal.lost);
       context.runtime.metrics()["window_cells_read_again_total"] += removal.lost.rows;
       return false;
@@ -102,10 +127,12 @@ Task<> read_lost_cells(const Context& context, const Pull& asked, Pulled& pulled
   } catch (const Error& error) {
     spdlog::debug("cells could not be read again, so their panes will be: {}", error.message());
   }
-  for (auto next = found.begin(); PanesFound& set : pulled.sets) {
+  auto next = found.begin();
+  for (size_t i = 0; i < pulled.sets.size(); ++i) {
+    PanesFound& set = pulled.sets[i];
     for (Removal& removal : std::exchange(set.changes.removals, {})) {
       if (removal.lost.rows > 0 && !is_whole(*next++)) {
-        set.changes.marked.add(removal.stretch);
+        give_up(asked.sets[i], removal.stretch, set);
         continue;
       }
       if (removal.lost.rows > 0) removal.read_again = std::move(std::prev(next)->panes);

@@ -1,4 +1,4 @@
-// The sealed panes that a set's windows still need, as they travel. Each of a shard's three replicas has one,
+// The sealed panes that a set's windows still need, and the open ones at the same cut, as they travel. Each of a shard's three replicas has one,
 // so a follower is warm without ever decoding a cell, and any replica can fill another at no cost.
 //
 // A pane never changes, and keeps its id on every replica. So a copy carries only the panes that the other
@@ -25,17 +25,23 @@ struct Reach {
   Timestamp through = kBeginningOfTime;
   Timestamp thinned_before = kBeginningOfTime;
   uint32_t purged = 0;
+  Since<8> since_8;
+  Timestamp read_through = kBeginningOfTime;
 
   auto operator<=>(const Reach&) const = default;
 };
 
 // What is true of all the panes together.
 struct SealedState {
-  Reach reach() const { return {changes.restated, range.end, thinned_before, changes.purged}; }
+  Reach reach() const {
+    return {changes.restated, range.end, thinned_before, changes.purged, {}, is_empty(open.range) ? kBeginningOfTime : open.range.end};
+  }
 
   TimeRange range{kBeginningOfTime, kBeginningOfTime};  // They are all that lie here.
   ChangesHeld changes;
   Timestamp thinned_before = kBeginningOfTime;  // They serve no window that ends before this.
+  Since<8> since_8;
+  OpenPanes open{{kEndOfTime, kEndOfTime}};  // Those that follow `range`, and stand at the same cut.
 };
 
 // Sealed panes, as one replica gives them to another.

@@ -13,7 +13,7 @@
 namespace millrace::window {
 namespace {
 
-// A refresh then does without the partitions that have no leader. A seal waits for them.
+// A refresh then does without the partitions that have no leader. Other rounds wait for them.
 constexpr Duration kRefreshPatience = 3s;
 constexpr Duration kSealPatience = 24h;
 // Of all the shards' pieces of one window. Beyond it they are fetched in pages.
@@ -28,8 +28,6 @@ constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kConfirmationPause = 500ms;
 // Or the rounds of other readers would take the shards apart again.
 constexpr Duration kTogetherFor = 2s;
-// Leaders keep the snapshots of a refresh about this long, and other sets' revisions wait meanwhile.
-constexpr Duration kAlignmentTimeMax = 3s;
 
 // About what it takes to assemble a window of these views.
 size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
@@ -37,6 +35,8 @@ size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
       std::ranges::any_of(views, [](const Served& one) { return !one.binding->view->having; });
   return panes.keys.rows * (panes.set->cell_bytes + (gives_all ? kRowBytes : kTestedRowBytes));
 }
+
+bool is_for_finals(Edit::Kind kind) { return kind == Edit::Kind::kSeal || kind == Edit::Kind::kSlice; }
 
 // Those whose owners are no administrators of the table.
 std::set<uint32_t> views_of_readers(const catalog::State& state, partition::TableId table) {
@@ -314,10 +314,10 @@ Task<> ShardLeader::confirm_seals() {
 Task<Result<Pulled>> ShardLeader::pull_for(const PullPlanner::Round& round) {
   const Future<Result<Pulled>> outcome(context_.runtime);
   const auto run_pull = [&]() -> Task<> {
-    const bool is_seal = round.pull.terms.purpose == PullTerms::Purpose::kSeal;
+    const bool is_refresh = round.kind == PullPlanner::Round::Kind::kRefresh;
     try {
       outcome.set(co_await pull(context_, round.pull, context_.router.table(table_)->partition_ids(),
-                                is_seal ? kSealPatience : kRefreshPatience));
+                                is_refresh ? kRefreshPatience : kSealPatience));
     } catch (const Error& error) {
       spdlog::debug("panes could not be pulled: {}", error.message());
       outcome.set(std::unexpected(error));
@@ -347,9 +347,10 @@ void ShardLeader::refuse_excess(const PullPlanner::Round& round, Pulled& pulled)
   for (size_t i = 0; i < pulled.sets.size(); ++i) {
     const auto set = sets_.find(round.pull.sets[i].set->id);
     const PanesFound& found = pulled.sets[i];
-    if (set == sets_.end() || (found.panes.empty() && found.changes.deltas.empty())) continue;
+    if (set == sets_.end() || found.bytes() == 0) continue;
     const Panes& held = *set->second->holding.panes;
-    if (held.memory_bytes + bytes_to_unpack(held, found.panes) + bytes_to_unpack(held, found.changes.deltas) >
+    if (held.memory_bytes + bytes_to_unpack(held, found.panes) + bytes_to_unpack(held, found.changes.deltas) +
+            bytes_to_unpack(held, found.open.tail) >
         context_.memory->room_bytes() / 8 * 5)
       pulled.sets[i] = {.is_too_much = true};
   }
@@ -364,26 +365,32 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
   }
   if (pulled) refuse_excess(round, *pulled);
   if (pulled && pulled->missing.empty() && pulled->is_consistent)
-    co_await settle_removals(round.pull, pulled);
+    co_await settle_removals(round, pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
-  const bool is_seal = round.pull.terms.purpose == PullTerms::Purpose::kSeal;
-  const bool is_idle = std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty(); });
+  const bool is_idle =
+      std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty() && edit.deltas.empty(); });
+  std::optional<Timestamp> through;
   std::vector<Task<>> tasks;
   for (Edit& edit : edits) {
+    if (edit.kind == Edit::Kind::kSeal) through = std::max(through, {edit.sealed.end});
+    if (edit.kind == Edit::Kind::kSlice) through = round.pull.terms.level.read_through;
     SharedSet set = sets_.at(edit.set);
-    tasks.push_back(is_seal ? apply(std::move(set), std::move(edit))
-                            : refresh(std::move(set), std::move(edit), round, is_idle));
+    tasks.push_back(edit.revision ? refresh(std::move(set), std::move(edit), round, is_idle)
+                                  : apply(std::move(set), std::move(edit)));
   }
+  wake();  // A round of another lane may have been waiting for this answer.
   co_await when_all(context_.runtime, std::move(tasks));
-  if (const std::optional<Timestamp> through = is_seal ? end_of(round.pull.sets) : std::nullopt) {
-    log_milestone("merged", *through, context_.runtime.now() - pulled_at);
+  if (through) {
+    log_milestone(round.kind == PullPlanner::Round::Kind::kSlice ? "base_merged" : "merged", *through,
+                  context_.runtime.now() - pulled_at);
   }
   merger_.end(round, moment());
   wake();
 }
 
-Task<> ShardLeader::settle_removals(const Pull& asked, Result<Pulled>& pulled) {
+Task<> ShardLeader::settle_removals(const PullPlanner::Round& round, Result<Pulled>& pulled) {
+  const Pull& asked = round.pull;
   const auto plan = [&](SharedSet set, size_t i) -> Task<> {
     const Turns::Turn turn = co_await set->edits.take();
     pulled->sets[i] = co_await offload(
@@ -397,7 +404,9 @@ Task<> ShardLeader::settle_removals(const Pull& asked, Result<Pulled>& pulled) {
   std::vector<Task<>> plans;
   for (size_t i = 0; i < asked.sets.size(); ++i) {
     const auto set = sets_.find(asked.sets[i].set->id);
-    if (set != sets_.end() && !pulled->sets[i].changes.removed.empty()) plans.push_back(plan(set->second, i));
+    if (set != sets_.end() && merger_.is_updated_by(set->first, round.id) &&
+        !pulled->sets[i].changes.removed.empty())
+      plans.push_back(plan(set->second, i));
   }
   if (plans.empty()) co_return;
   try {
@@ -410,7 +419,7 @@ Task<> ShardLeader::settle_removals(const Pull& asked, Result<Pulled>& pulled) {
 
 Task<> ShardLeader::apply(SharedSet set, Edit edit) {
   std::shared_ptr<void> working;
-  if (edit.kind == Edit::Kind::kSeal && is_current(*set) &&
+  if (is_for_finals(edit.kind) && is_current(*set) &&
       merger_.phase(edit.set) == PullPlanner::Phase::kLive) {
     set->cost->begin_job(context_.runtime.now());
     working = on_release([&runtime = context_.runtime, cost = set->cost] { cost->end_job(runtime.now()); });
@@ -423,6 +432,12 @@ Task<> ShardLeader::apply(SharedSet set, Edit edit) {
 
 Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   const Edit::Kind kind = edit.kind;
+  const bool is_of_sealed_panes = edit.is_of_sealed_panes();
+  // Followers would not ask for a copy that reaches no further.
+  const bool is_worth_copying = kind != Edit::Kind::kUpdate || edit.purges || !edit.read_again.empty() ||
+                                edit.status.changes.restated != set.holding.changes.restated ||
+                                edit.sealed.begin > set.holding.copied_from ||
+                                edit.open.current.range != set.holding.open.current.range;
   const Timestamp sealed_through = set.holding.sealed.end;
   const Timestamp final_before = set.holding.final_through;
   if (kind == Edit::Kind::kStart) {
@@ -438,22 +453,22 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   try {
     MergedPanes::Applied applied = co_await offload(
         context_.runtime, set.holding.priority(Priority::kPane),
-        timed(set.cost, kind == Edit::Kind::kSeal ? SetCost::Work::kMerging : SetCost::Work::kRevising,
+        timed(set.cost, is_for_finals(kind) ? SetCost::Work::kMerging : SetCost::Work::kRevising,
               [panes = set.panes, edit = std::move(edit), spare_bytes,
                may_renumber = set.restater.may_renumber()]() mutable {
                 return panes->apply(std::move(edit), spare_bytes, may_renumber);
               }));
-    if (kind != Edit::Kind::kRefresh) set.restater.note_edit(applied, sealed_through);
+    if (is_of_sealed_panes) set.restater.note_edit(applied, sealed_through);
     set.holding = std::move(applied.holding);
     progressed_.notify();
     if (kind == Edit::Kind::kStart) note_start(set);
     if (applied.wants_thinning && is_current(set)) merger_.allow_thinning(set.set->id);
     if (set.holding.is_newly_thinned) set.publisher.drop_sums();  // Its sums hold on to the old panes.
-    if (kind != Edit::Kind::kRefresh) {
+    if (is_of_sealed_panes) {
       if (is_current(set)) merger_.set_held_from(set.set->id, set.holding.sealed.begin);
       co_await publish_finals(set);
       measure_finals(set, final_before);
-      co_await copy_to_replica(set);
+      if (is_worth_copying) co_await copy_to_replica(set);
     }
   } catch (const Error& error) {
     co_return give_up(set, error);
@@ -509,19 +524,28 @@ void ShardLeader::foretell_size(Set& set, Timestamp newly_sealed_from) const {
   if (set.is_too_long) listener_.on_too_long(set.set->id);
 }
 
+// Its open panes go first.
 void ShardLeader::shed(Set& set, Edit::Kind kind) {
-  const PaneSetId id = set.set->id;
-  if (!is_current(set) || merger_.phase(id) == PullPlanner::Phase::kSuspended) return;
-  if (kind == Edit::Kind::kRefresh && merger_.is_crowded(id, context_.runtime.now())) return;
-  if (kind == Edit::Kind::kRefresh) ++context_.runtime.metrics()["window_open_panes_dropped_total"];
-  tasks_.spawn(apply(sets_.at(id), merger_.shed(id, kind, context_.runtime.now())));
+  if (!is_current(set) || merger_.phase(set.set->id) == PullPlanner::Phase::kSuspended) return;
+  if (set.holding.panes->within({.begin = set.holding.sealed.end}).empty()) {
+    if (kind != Edit::Kind::kOpen && kind != Edit::Kind::kSlice) suspend(set);
+    return;
+  }
+  ++context_.runtime.metrics()["window_open_panes_dropped_total"];
+  tasks_.spawn(apply(sets_.at(set.set->id), merger_.drop_open(set.set->id, context_.runtime.now())));
+  wake();
+}
+
+void ShardLeader::suspend(Set& set) {
+  if (!is_current(set) || merger_.phase(set.set->id) == PullPlanner::Phase::kSuspended) return;
+  tasks_.spawn(apply(sets_.at(set.set->id), merger_.suspend(set.set->id, context_.runtime.now())));
   wake();
 }
 
 void ShardLeader::give_up(Set& set, const Error& error) {
   spdlog::warn("pane set {} failed: {}", set.set->name(), error.message());
   set.publisher.drop_sums();  // They may be half made.
-  shed(set, Edit::Kind::kSeal);
+  suspend(set);
 }
 
 Task<> ShardLeader::publish_finals(Set& set) {
@@ -554,7 +578,7 @@ Task<> ShardLeader::publish_soon(SharedSet set) {
 Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle) {
   const bool is_whole = merger_.missing().empty();
   const bool revises = !merger_.drops_revisions(context_.runtime.now());
-  const uint32_t erasure = edit.last_erasure;
+  const auto [due_at, erasure] = edit.revision.value();
   const auto is_due = [&](const Served& view) {
     const auto is_outdated = [&](const auto& window_version) {
       const Basis& basis = window_version.second->basis;
@@ -565,23 +589,17 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
             std::ranges::any_of(view.outlet->result_log.provisional(), is_outdated));
   };
   Turns::Turn edit_turn = co_await set->edits.take();
-  const PaneSnapshot& before = set->holding;
-  const bool has_moves =
-      before.freshness && edit.freshness &&
-      (before.can_change_shard
-           ? before.open_series != edit.open_series
-           : before.joins_in_shards && before.freshness->stamp.any_time != edit.freshness->stamp.any_time);
   co_await apply_in_turn(*set, std::move(edit));
   std::vector<Served> due = followed(*set);
   std::erase_if(due, std::not_fn(is_due));
-  const bool was_fresh = set->holding.freshness.has_value();
-  // A set's first refresh holds the lane in which stale stretches are read again.
-  if (round.lane != PullPlanner::Lane::kBacklog) co_await align(*set, due, edit_turn);
-  // A seal may have dropped the open panes meanwhile. The views then stay due.
-  if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now()) ||
-      (was_fresh && !set->holding.freshness))
-    co_return;
+  if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now())) co_return;
 
+  const OpenVersion version = set->holding.open.version_of({.begin = set->holding.sealed.end});
+  const OpenVersion revised = std::exchange(set->revised, version);
+  const bool has_moves =
+      !revised.is_torn && (set->holding.can_change_shard
+                               ? revised.corrections != version.corrections
+                               : set->holding.joins_in_shards && revised.joined != version.joined);
   PaneSnapshot holding = set->holding;
   holding.last_erasure = erasure;
   // A revision can be skipped. A final or a read cannot, and the limit on the set bounds what it takes.
@@ -610,35 +628,12 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
     const Duration period = binding->view->revise_every();
     const Duration step = std::min(period, is_idle && changed.empty() ? cadence.idle_period() : kLivePaneMax);
     outlet->revise_at =
-        cadence.after(round.started, changed.contains(binding->view->id()) ? period : step, step);
+        cadence.after(due_at, changed.contains(binding->view->id()) ? period : step, step);
     // Revisions that the shards make at different moments would never agree.
     if (has_moves && changed.contains(binding->view->id()))
-      outlet->revise_at = cadence.after(round.started, step, period);
+      outlet->revise_at = cadence.after(due_at, step, period);
   }
   note_demand(*set);
-}
-
-// Waits until the sealed panes of the views' open windows join the same rows as the open panes, or no longer
-// can. It gives up the turn for edits meanwhile. No refresh comes between, since their lane is still busy.
-Task<> ShardLeader::align(Set& set, std::span<const Served> views, Turns::Turn& edit_turn) {
-  const PaneSetId id = set.set->id;
-  if (set.holding.sealed.end == kBeginningOfTime) co_return;
-  const auto needs_aligning = [&](const Served& view) {
-    return set.holding.needs_aligning(view.binding->view->windows.first_ending_after(set.holding.sealed.end));
-  };
-  const Instant deadline = context_.runtime.now() + kAlignmentTimeMax;
-  while (is_current(set) && set.holding.freshness && std::ranges::any_of(views, needs_aligning) &&
-         context_.runtime.now() < deadline) {
-    // The planner is ahead of the panes while an edit waits for its turn.
-    const bool is_under_way = merger_.can_align(id) || (merger_.is_sealing(id) &&
-                                                        set.holding.freshness->from > set.holding.sealed.end);
-    if (!is_under_way && set.edits.waiting() == 0) break;
-    if (merger_.start_aligning(id)) wake();
-    edit_turn = nullptr;
-    if (is_under_way) co_await stepped_.wait_until(deadline);
-    edit_turn = co_await set.edits.take();
-  }
-  if (is_current(set)) merger_.stop_aligning(id);
 }
 
 // A merger that has been deposed may have gone on for a while, so this can come at any time.

@@ -83,6 +83,7 @@ class ShardLeader {
     std::set<ViewId> views;
     Turns edits;  // For each edit, with the finals that follow from it.
     Turns revisions;
+    OpenVersion revised;  // Of all its open panes, at the last revision.
     bool wants_publishing = false;
     bool is_too_long = false;  // The listener has been told so.
     Charge charge;
@@ -106,17 +107,17 @@ class ShardLeader {
   Task<> run_round(PullPlanner::Round round);
   Task<Result<Pulled>> pull_for(const PullPlanner::Round& round);
   void refuse_excess(const PullPlanner::Round& round, Pulled& pulled) const;
-  Task<> settle_removals(const Pull& asked, Result<Pulled>& pulled);
+  Task<> settle_removals(const PullPlanner::Round& round, Result<Pulled>& pulled);
   Task<> apply(SharedSet set, Edit edit);
   Task<> publish_finals(Set& set);
   Task<> publish_soon(SharedSet set);
   Task<> refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle);
-  Task<> align(Set& set, std::span<const Served> views, Turns::Turn& edit_turn);
   Task<> apply_in_turn(Set& set, Edit edit);
   Task<> copy_to_replica(Set& set);
   void note_start(Set& set);
   void foretell_size(Set& set, Timestamp newly_sealed_from) const;
   void shed(Set& set, Edit::Kind kind);
+  void suspend(Set& set);
   void give_up(Set& set, const Error& error);
   bool is_current(const Set& set) const;
 

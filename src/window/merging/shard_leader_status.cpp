@@ -18,7 +18,7 @@ Duration ShardLeader::finals_behind() const {
   Duration most{};
   for (const auto& [id, set] : sets_) {
     const PullPlanner::Phase phase = merger_.phase(id);
-    if (phase != PullPlanner::Phase::kLive && phase != PullPlanner::Phase::kCaughtUp) continue;
+    if (phase != PullPlanner::Phase::kLive) continue;
     if (set->holding.final_through >= sealable(*set->set, marks().seal())) continue;
     for (const ViewId view : set->views) most = std::max(most, finals_behind(*members_.at(view).view, *set));
   }
@@ -143,10 +143,7 @@ Task<std::optional<std::set<PaneSetId>>> ShardLeader::answer(Address node, ShedL
     merger_.pause_until(id, now + Suspensions::kLease);
     if (suspensions_.renew(id, now)) added.push_back(id);
   }
-  if (!added.empty()) {
-    merger_.refresh_now();  // That tells the other leaders to stop filling them.
-    wake();
-  }
+  if (!added.empty()) wake();
   if (!added.empty() && shard_.index == 0) {
     spdlog::warn("suspending the dearest views, since {} is short of processors: {}", node,
                  names_of_views(added));

@@ -52,24 +52,22 @@ Readiness ShardRead::readiness(PullPlanner& planner, const PullPlanner::Moment& 
 
   const bool starts_closed = window_asked_first(windows, request).end <= request.watermark;
   const Timestamp last = windows.last_ending_by(request.ends.end - 1us).end;
-  Timestamp needed = std::min(last, closed_through(windows, request.watermark));
-  const std::optional<Freshness>& fresh = holding.freshness;
-  const bool is_refreshed = !starts_closed && fresh && fresh->round > asked_after;
-  const bool has_pending = request.has_pending || (is_refreshed && fresh->lacks_changes);
-  // A leader may have sealed further for another shard, and then leaves the changes there out of a refresh.
-  if (!starts_closed && (has_pending || !holding.changes.positions.empty()))
-    needed = sealable(set, request.watermark);
+  const Timestamp needed = std::min(last, closed_through(windows, request.watermark));
+  const bool is_refreshed = !starts_closed && holding.refreshed_by > asked_after;
+  // The refresh may have come between two rounds that read stale stretches, and have made more of them.
+  const bool has_pending = request.has_pending || (is_refreshed && !holding.changes.stale.empty());
   const bool is_sealed = holding.sealed.end >= needed;
   if (!is_sealed && !is_hopeless && !planner.is_behind(set.id, request.watermark)) return Readiness::kNotYet;
   const bool can_refresh = !starts_closed && is_sealed && !planner.is_crowded(set.id, moment.now) &&
                            !planner.is_behind(set.id, marks.seal());
-  if (can_refresh) planner.ask_for_refresh(set.id, asked_after);
-  if ((can_refresh || is_held(Readiness::kSealedPanes)) && !has_changes(*this, has_pending, planner, marks))
+  if (can_refresh && !is_refreshed) {
+    planner.ask_for_refresh(set.id, asked_after);
+    if (!planner.was_refreshed_after(set.id, asked_after) || planner.is_fresh(set.id)) return later;
+  }
+  const bool has_all = can_refresh && is_refreshed;
+  if ((has_all || is_held(Readiness::kSealedPanes)) && !has_changes(*this, has_pending, planner, marks))
     return later;
-  if (!can_refresh) return Readiness::kSealedPanes;
-  if (!planner.was_refreshed_after(set.id, asked_after)) return Readiness::kNotYet;
-  if (!planner.has_open_panes(set.id)) return Readiness::kSealedPanes;
-  return is_refreshed && fresh->from <= holding.sealed.end ? Readiness::kAllPanes : Readiness::kNotYet;
+  return has_all ? Readiness::kAllPanes : Readiness::kSealedPanes;
 }
 
 TimeRange ShardRead::held(Readiness ready) const {

@@ -11,7 +11,7 @@ namespace {
 
 // The layout also changes without the catalog, when a family parts its lengths.
 constexpr Duration kLayoutAskedEvery = 5s;
-// Leaders keep sealed panes for much longer than this, so a follower that takes over reads no record again.
+// Change logs reach back much further than this, so a follower that takes over needs only a slice and deltas.
 constexpr Duration kCopyEvery = 2s;
 constexpr size_t kCopyBytesMax = size_t{16} << 20;
 // Event time may run far faster than the clock.

@@ -21,7 +21,7 @@ struct AsOf {
   uint64_t counts = 0;       // A digest of each partition's count of changes.
   uint32_t restated = 0;     // They have every change through this restatement,
   uint32_t last_move = 0;    // and no move of any after this one.
-  uint64_t open_series = 0;  // A digest of the open panes' Receipt::corrections.
+  uint64_t open_series = 0;  // A digest of the open panes' corrections. See OpenVersion.
   bool is_torn = false;      // They may have half of a move, or several states of a dimension.
 };
 

@@ -1,0 +1,262 @@
+// The part of PullPlanner that reads open time: slices ahead of the seal, and tails for revisions and readers.
+#include "partition/clock/read_mark.h"
+#include "window/definition/marks.h"
+#include "window/merging/pull_planner.h"
+
+namespace millrace::window {
+namespace {
+
+using partition::kReadStep;
+
+// A longer slice would hold up those of the sets that have kept up.
+constexpr Duration kLiveSliceMax = 30s;
+constexpr Duration kSliceRestMin = 5s;
+constexpr Duration kSliceRestMax = 1min;
+// A tail of fewer records costs less than the round that asks for it.
+constexpr uint64_t kBusySliceRecords = 100'000;
+// A revision waits for the next slice only while that is this likely to come, and to leave little out.
+constexpr Duration kSliceGapMax = kReadStep + 3s;
+constexpr Duration kLeftOutMax = 3 * kReadStep;
+// The shards' clocks, and the ways of their pulls, differ by less than this.
+constexpr Duration kSkew = 250ms;
+// While erasures keep coming, revisions follow them this far apart, unless they are due sooner anyway.
+constexpr Duration kErasureGap = 7s;
+// A partition that is without a leader for less than this is no reason for a round.
+constexpr Duration kElectionTime = 2s;
+// A round that takes longer may be waiting for a partition that only this node cannot reach.
+constexpr Duration kStuckAfter = 3s;
+// A tail is refused while its records keep being corrected, and each refusal costs a round.
+constexpr int kWholeTailsAfterRefusal = 8;
+
+}  // namespace
+
+void PullPlanner::start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment,
+                              Effects& effects) {
+  const partition::ClockState& marks = moment.clock.marks;
+  if (marks.read_mark <= marks.seal()) return;
+  Pull pull = pull_for(lane == Lane::kBacklog ? Priority::kScan : Priority::kPane, moment);
+  for (Progress* const one : sets) {
+    Progress& progress = *one;
+    const Timestamp from = progress.open.end();
+    // If the seal is well past it, finals would only wait for one more round.
+    if (progress.phase != Phase::kLive || progress.sealed_through == kBeginningOfTime ||
+        from >= marks.read_mark || from < progress.sealable_under(marks.seal()) - kReadStep ||
+        !is_in_step(progress.changes, marks))
+      continue;
+    if (progress.reading || progress.is_refreshing_for_reader() ||
+        (progress.is_sealing() && progress.sealing_through > from))
+      continue;
+    if (moment.now < progress.slices_from) {
+      effects.wake_at = std::min(effects.wake_at, progress.slices_from);
+      continue;
+    }
+    // It is no longer than the seal is behind it, or finals might come to wait for it.
+    const Timestamp end = floor_to(from + std::max(kLivePaneMax, from - marks.seal()), kLivePaneMax);
+    const TimeRange slice = progress.stretches.first_of({from, std::min(end, marks.read_mark)});
+    const Lane own = slice.end - slice.begin > kLiveSliceMax ? Lane::kBacklog
+                     : progress.is_large                     ? Lane::kLargeSlices
+                                                             : Lane::kSlices;
+    if (own != lane) continue;
+    progress.reading = {next_round(), moment.now};
+    pull.sets.emplace_back(progress.empty_request()).open->slice = slice;
+    pull.terms.level.read_through = std::max(pull.terms.level.read_through, slice.end);
+  }
+  start_round(Round::Kind::kSlice, lane, std::move(pull), moment, effects);
+}
+
+void PullPlanner::note_records(const Pulled& slices, Instant now) {
+  for (const PanesFound& found : slices.sets) {
+    uint64_t records = 0;
+    for (const PackedPane& pane : found.panes) records += pane.records;
+    if (records >= kBusySliceRecords) busy_until_ = now + kSliceGapMax;
+  }
+}
+
+std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& round, TimeRange slice,
+                                              PanesFound& found, const Pulled& pulled, const Moment& moment) const {
+  invariant(slice.begin == progress.open.end(), "slices leave no gap");
+  const bool is_short = slice.end - slice.begin <= kLivePaneMax;
+  if (found.is_too_much || found.open.partitions != pulled.partitions) {
+    if (is_short || !progress.stretches.note_too_much(slice)) progress.slices_from = moment.now + kSliceRestMax;
+    return std::nullopt;
+  }
+  if (slice.end < moment.clock.marks.read_mark) progress.stretches.note_reply(slice, found, pulled.partitions);
+  progress.is_large |= is_short && is_large(found.panes);
+  progress.busy_slice_at = moment.now < busy_until_ ? std::optional(moment.now) : std::nullopt;
+  Edit edit = progress.edit(Edit::Kind::kSlice);
+  edit.added = std::move(found.panes);
+  const OpenTime::Source source{pulled.cut, OpenVersion::of(found.open), round.pull.terms.level.restated};
+  return progress.finish(std::move(edit), progress.open.add_slice(*progress.set, slice.end, source));
+}
+
+// A load of history may go on for long, and would have the same time read again after every update.
+void PullPlanner::note_unknown_changes(Progress& progress, Instant now) {
+  const bool is_repeated = now < progress.dropped_at + progress.rest_after_drop + kSliceRestMax / 2;
+  progress.rest_after_drop =
+      is_repeated ? std::clamp(2 * progress.rest_after_drop, kSliceRestMin, kSliceRestMax) : 0s;
+  progress.dropped_at = now;
+  progress.slices_from = std::max(progress.slices_from, now + progress.rest_after_drop);
+  progress.reading = {};
+}
+
+// On a busy table, a revision is made of the slices alone, just after one has come. Each record is then read
+// once, where a tail would have it read twice.
+PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const Moment& moment) const {
+  const partition::ClockState& marks = moment.clock.marks;
+  if (progress.demand.revise_at == Instant::max()) return {};
+  Refresh next{.revises = true, .has_tail = true};
+  // While finals lag, only an erasure is worth a round.
+  if (is_warm(*progress.set, progress.sealed_through, marks.seal()))
+    next.at = std::max({progress.demand.revise_at, progress.revises_from, revises_from_});
+
+  const bool has_busy_slices =
+      progress.busy_slice_at && (progress.reading || moment.now < *progress.busy_slice_at + kSliceGapMax) &&
+      moment.clock.event_time <= progress.open.end() + kLeftOutMax;
+  if (has_busy_slices && progress.demand.revise_every >= kReadStep && !is_missing_some()) {
+    next.has_tail = false;
+    // The slice of that moment may have come just before it.
+    if (next.at != Instant::max() && *progress.busy_slice_at + kReadStep / 4 < next.at)
+      next.at = std::max({next.at, *progress.busy_slice_at + kSliceGapMax, moment.now + kSkew});
+  }
+  const bool lacks_erasure =
+      progress.last_erasure != progress.asked_erasure && progress.wholly_restated >= progress.asked_erasure;
+  if (lacks_erasure) {
+    next.at = std::min(next.at, moment.now);
+  } else if (progress.asked_erasure != last_erasure(marks)) {
+    next.at = std::min(next.at, std::max(progress.erasure_asked_at + kErasureGap, moment.now));
+  }
+  return next;
+}
+
+PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane lane, const Moment& moment) const {
+  const partition::ClockState& marks = moment.clock.marks;
+  if (progress.phase != Phase::kLive || progress.is_large != (lane == Lane::kLargeRevisions) ||
+      progress.refreshing || progress.changes.last_loss != last_loss(marks.restatements_done(), marks))
+    return {};
+  const Instant probe_at =
+      (progress.is_slow ? progress.own_lanes : lanes_.at(progress.set->dimensions)).at(lane).ended_at +
+      moment.cadence.idle_period();
+  const bool can_have_tail = moment.now >= progress.tails_from && !is_behind(progress.set->id, marks.seal());
+
+  // A partition that is lost or back changes the status of every window, which should not wait its turn.
+  // Other rounds cannot end without it, so this waits for none.
+  if (!missing_.empty() || (unavailable_since_ && moment.now >= *unavailable_since_ + kElectionTime)) {
+    const bool revises = can_have_tail && progress.demand.revise_at != Instant::max();
+    if (can_have_tail && progress.refreshes.is_wanted) return {moment.now, revises, true};
+    return {probe_at, revises, revises};
+  }
+
+  Refresh next{unavailable_since_ ? std::max(probe_at, *unavailable_since_ + kElectionTime) : Instant::max()};
+  const auto consider = [&next](Refresh other) { next = other.at < next.at ? other : next; };
+  const Awaited& other = progress.is_sealing() ? progress.updating : progress.reading;
+  if (other) {
+    consider({std::max(probe_at, other.since + kStuckAfter)});
+  } else if (progress.sealed_through != kBeginningOfTime) {
+    consider({progress.refresh_at});
+  }
+  if (progress.is_sealing() || !can_have_tail) return next;
+
+  const Refresh revision = next_revision(progress, moment);
+  // A tail would have the records of the slices that are on their way.
+  const bool awaits_slices = progress.reading || (progress.open.end() < marks.read_mark - kLivePaneMax &&
+                                                   marks.read_mark > marks.seal() &&
+                                                   moment.now >= progress.slices_from);
+  if (progress.refreshes.is_wanted && !awaits_slices)
+    return {moment.now, progress.demand.revise_at != Instant::max(), true};
+  if (revision.has_tail && awaits_slices) return next;
+  return Cadence::has_come(revision.at, moment.now) || revision.at <= next.at ? revision : next;
+}
+
+void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment,
+                                Effects& effects) {
+  Pull pull = pull_for(Priority::kRevision, moment);
+  // A leader that loses its majority soon steps down, so only then need all show that they have one.
+  pull.terms.level.confirmed = is_missing_some();
+  Instant due_at = Instant::min();
+  for (Progress* const one : sets) {
+    Progress& progress = *one;
+    const Refresh next = next_refresh(progress, lane, moment);
+    if (!Cadence::has_come(next.at, moment.now)) {
+      effects.wake_at = std::min(effects.wake_at, next.at);
+      continue;
+    }
+    const bool updates = !progress.updating && progress.sealed_through != kBeginningOfTime &&
+                         is_in_step(progress.changes, moment.clock.marks);
+    Pull::Set& asked = updates ? add_update(progress, progress.sealed_through, moment, pull)
+                               : pull.sets.emplace_back(progress.empty_request());
+    progress.refreshing = {next_round(), moment.now};
+    progress.refresh_revises = next.revises;
+    const bool has_waited = !next.has_tail && progress.demand.revise_at > moment.now - kSliceGapMax;
+    progress.refresh_due_at = has_waited ? std::min(progress.demand.revise_at, moment.now) : moment.now;
+    due_at = std::max(due_at, std::min({next.at, progress.refresh_due_at, moment.now}));
+    if (!next.has_tail) continue;
+
+    asked.open->tail = progress.open.wanted_tail();
+    if (progress.whole_tails_left > 0) {
+      --progress.whole_tails_left;
+      asked.open->tail->after.clear();
+    }
+    if (!progress.refreshes.begin(next_round())) continue;
+    pull.terms.level.confirmed = true;
+    pull.terms.priority = Priority::kPane;
+    if (updates && progress.owed.empty()) progress.confirmations.begin(next_round());
+  }
+  if (pull.sets.empty()) return;
+  // All shards then get the first snapshots since that moment, whenever each of them asks.
+  if (!pull.terms.level.confirmed)
+    pull.terms.age_max = std::min<Duration>(moment.now - due_at, kLivePaneMax) + kSkew;
+  start_round(Round::Kind::kRefresh, lane, std::move(pull), moment, effects);
+}
+
+std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
+                                                PanesFound& found, const Pulled& pulled, const Moment& moment) {
+  const std::optional<TailWanted>& wanted = asked.open->tail;
+  if (found.is_too_much) {
+    if (progress.updating.round != round.id && progress.refreshing.round != round.id) return std::nullopt;
+    if (!wanted) return crowd(progress, moment.now);
+    progress.tails_from = moment.now + kLivePaneMax;
+    return progress.finish(progress.edit(Edit::Kind::kOpen), progress.open.drop_from(kEndOfTime));
+  }
+
+  const bool is_updated = pulled.missing.empty() && progress.updating.end(round.id);
+  Edit edit = is_updated ? absorb_update(progress, round, asked, found, pulled, moment)
+                         : progress.edit(Edit::Kind::kOpen);
+  if (!progress.refreshing.end(round.id) || (!wanted && !progress.refresh_revises))
+    return is_updated ? std::optional(std::move(edit)) : std::nullopt;
+
+  const bool is_understood = found.open.partitions == pulled.partitions;
+  if (!is_understood) progress.tails_from = moment.now + kLivePaneMax;
+  if (found.open.is_tail_refused) progress.whole_tails_left = kWholeTailsAfterRefusal;
+  if (!is_understood || found.open.is_tail_refused)
+    return progress.finish(std::move(edit), progress.open.drop_from(kEndOfTime));
+
+  if (wanted) {
+    const bool is_whole = wanted->after.empty();
+    progress.is_large |= !is_whole && is_large(found.open.tail);
+    if (const Duration taken = moment.now - round.started; is_whole && taken >= kLongRefresh)
+      progress.revises_from = moment.now + taken;
+    std::ranges::copy_if(found.open.tail, std::back_inserter(edit.added),
+                         [&](const PackedPane& pane) { return pane.range.begin >= progress.open.end(); });
+    const OpenTime::Source source{pulled.cut, OpenVersion::of(found.open), round.pull.terms.level.restated};
+    edit = progress.finish(std::move(edit), progress.open.add_tail(is_whole, source));
+    const bool has_all = pulled.missing.empty() && !progress.open.has_slices() &&
+                         (is_updated || progress.sealed_through == kBeginningOfTime);
+    if (has_all && progress.refreshes.begun == round.id) {
+      progress.refreshes.absorb(round.id);
+      edit.refreshed_by = progress.refreshed_by = round.id;
+    }
+  } else {
+    edit = progress.finish(std::move(edit), progress.open.has_tail() ? progress.open.drop_from(kEndOfTime)
+                                                                     : OpenTime::kNothing);
+  }
+
+  const uint32_t erasure = std::min({round.last_erasure, progress.wholly_restated, progress.open.restated()});
+  if (!progress.refresh_revises) return edit;
+  if (std::exchange(progress.asked_erasure, round.last_erasure) != round.last_erasure)
+    progress.erasure_asked_at = round.started;
+  if (erasure == round.last_erasure) progress.last_erasure = erasure;
+  if (erasure >= progress.last_erasure) edit.revision = {progress.refresh_due_at, progress.last_erasure};
+  return edit;
+}
+
+}  // namespace millrace::window
