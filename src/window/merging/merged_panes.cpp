@@ -130,7 +130,7 @@ SharedPanes MergedPanes::take_in_changes(Edit& edit, bool& may_renumber) {
   const Timestamp sealed = holding_.sealed.end;
   const Timestamp closed = sealed == kBeginningOfTime ? sealed : set_->between_edges(sealed).begin;
   const auto is_closed = [closed](const PackedPane& pane) { return pane.range.begin < closed; };
-  const auto unclosed = std::ranges::stable_partition(edit.deltas, is_closed);
+  const auto unclosed = std::ranges::partition(edit.deltas, is_closed);
   const std::span<PackedPane> patches(edit.deltas.begin(), unclosed.begin());
 
   uint64_t change_count = 0;

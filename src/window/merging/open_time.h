@@ -46,7 +46,7 @@ class OpenTime {
   static constexpr TimeRange kNothing{kEndOfTime, kEndOfTime};
 
   // `current` begins at the seal, and may be empty.
-  explicit OpenTime(OpenPanes current = {{kBeginningOfTime, kBeginningOfTime}});
+  explicit OpenTime(OpenPanes current);
 
   Timestamp end() const { return slices_.empty() ? current_.range.end : slices_.back().range.end; }
   bool has_slices() const { return !slices_.empty(); }

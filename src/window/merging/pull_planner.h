@@ -273,7 +273,7 @@ class PullPlanner {
     std::optional<Timestamp> sealing_through;  // If that is a seal round.
     Timestamp seal_target;                     // As far as the watermark would have let it go.
 
-    OpenTime open;
+    OpenTime open{OpenPanes{{kBeginningOfTime, kBeginningOfTime}}};
     Awaited reading;  // A slice.
     Instant slices_from;
     Duration rest_after_drop{};  // It grows while changes that no delta tells keep coming.

@@ -64,7 +64,7 @@ void plan_removals(const MergedPanes& panes, const Pull::Set& asked, PanesFound&
 
   for (const auto& [stretch, removed] : by_stretch) {
     // Open panes are about to be dropped from there on, with any that this answer adds.
-    if (stretch.end > found.open.unknown_from && stretch.begin >= asked.held.range.end) continue;
+    if (is_open(asked, found.open.unknown_from) && stretch.end > found.open.unknown_from) continue;
     const TimeRange whole = asked.set->between_edges(stretch.begin);
     // Stale and thinned panes may lack the removed records, or the cells that those hid.
     const bool is_exact =
