@@ -12,6 +12,11 @@ namespace {
 // An entry has only a few late rows, and every pane set pays for each batch.
 constexpr size_t kBatchRows = 4096;
 
+Rows rows_within(TimeRange time, const Column& event_times) {
+  const std::span<const int64_t> times = event_times.as<int64_t>();
+  return rows_where(times.size(), [&](size_t row) { return time.contains(timestamp(times[row])); });
+}
+
 class ChangeCursor final : public lsm::Cursor {
  public:
   ChangeCursor(std::shared_ptr<const LoggedRows> rows, TimeRange time, uint32_t event_time, Widener& widener)
@@ -35,9 +40,7 @@ class ChangeCursor final : public lsm::Cursor {
       if (!entry.extent.overlaps(time_)) continue;
       const Batch all = entry.decode_rows(rows_->types);
       decoded += all.rows;
-      const std::span<const int64_t> times = all.columns[event_time_].as<int64_t>();
-      const Rows wanted =
-          rows_where(all.rows, [&](size_t row) { return time_.contains(timestamp(times[row])); });
+      const Rows wanted = rows_within(intersection(time_, entry.extent), all.columns[event_time_]);
       if (wanted.empty()) continue;
       found.append(widener_.widen(lsm::project(all, widener_.columns()).take(wanted), entry.dimensions));
     }
@@ -56,13 +59,16 @@ class ChangeCursor final : public lsm::Cursor {
 
 // The keys whose hashes leave this remainder.
 struct Share {
-  Rows among(const Batch& rows) const {
-    if (count == 1) return lsm::consecutive(rows.rows);
+  Rows among(const Batch& rows, TimeRange time) const {
+    Rows some = rows_within(time, rows.columns[event_time]);
+    if (count == 1) return some;
     const std::vector<uint64_t> hashes = hash_rows(rows, key);
-    return rows_where(rows.rows, [&](size_t row) { return hashes[row] % count == number; });
+    std::erase_if(some, [&](uint32_t row) { return hashes[row] % count != number; });
+    return some;
   }
 
   std::span<const uint32_t> key;
+  uint32_t event_time;
   size_t count;
   size_t number = 0;
 };
@@ -90,7 +96,7 @@ struct Side {
           logged.dimensions.empty() ? partition::Dimensions() : entry.dimensions;
       if (runs.empty() || runs.back().dimensions != dimensions) runs.push_back({dimensions});
       const Batch all = entry.decode_rows(logged.types);
-      rows.append(all, share.among(all));
+      rows.append(all, share.among(all, entry.extent));
       moments.resize(rows.size(), 2 * entry.count + (removes ? 0 : 1));
       runs.back().end = rows.size();
       runs.back().extent = lsm::hull(runs.back().extent, entry.extent);
@@ -136,10 +142,11 @@ partition::LoggedChanges removals_of(const partition::LoggedChanges& entry) {
       .count = entry.count, .extent = extent, .rows = entry.removed, .dimensions = entry.removed_dimensions};
 }
 
-void cancel_out(LoggedRows& added, LoggedRows& removed, std::span<const uint32_t> key, size_t node_bytes) {
+void cancel_out(LoggedRows& added, LoggedRows& removed, const partition::TableDef& table, size_t node_bytes) {
+  const std::span<const uint32_t> key = table.key;
   std::vector<partition::LoggedChanges> net_added;
   std::vector<partition::LoggedChanges> net_removed;
-  for (Share share{key, count_shares(added, removed, node_bytes)}; share.number < share.count;
+  for (Share share{key, table.event_time, count_shares(added, removed, node_bytes)}; share.number < share.count;
        ++share.number) {
     expr::GroupTable known(types_of(lsm::project(BatchBuilder(added.types).view(), key)));
     const Side came(added, false, share, known);

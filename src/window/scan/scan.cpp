@@ -34,6 +34,15 @@ Widener widener_for(std::span<const Member> members, TimeRange time, uint32_t ev
   return {{inputs.begin(), inputs.end()}, attributes, is_limited};
 }
 
+std::vector<lsm::Bound> bounds_for(const CompiledPaneSet& set) {
+  Terms terms = set.def.filter;
+  if (set.classifier) std::ranges::copy(set.classifier->screen(), std::back_inserter(terms));
+  std::vector<lsm::Bound> bounds = storage_bounds(terms);
+  std::erase_if(bounds, [](const lsm::Bound& bound) { return !is_stored_input(bound.column); });
+  for (lsm::Bound& bound : bounds) bound.column = column_of_input(bound.column);
+  return bounds;
+}
+
 // Without the strings that it shares with the batch before.
 size_t own_bytes(const Batch& batch, const Batch* before) {
   size_t bytes = 0;
@@ -48,15 +57,6 @@ size_t own_bytes(const Batch& batch, const Batch* before) {
 
 }  // namespace
 
-std::vector<lsm::Bound> bounds_for(const CompiledPaneSet& set) {
-  Terms terms = set.def.filter;
-  if (set.classifier) std::ranges::copy(set.classifier->screen(), std::back_inserter(terms));
-  std::vector<lsm::Bound> bounds = storage_bounds(terms);
-  std::erase_if(bounds, [](const lsm::Bound& bound) { return !is_stored_input(bound.column); });
-  for (lsm::Bound& bound : bounds) bound.column = column_of_input(bound.column);
-  return bounds;
-}
-
 Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_t event_time, bool is_limited,
            size_t bytes)
     : members_(as_members(std::move(fillers))),
@@ -69,7 +69,8 @@ Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_
   if (members_.size() == 1) spec_.bounds = bounds_for(members_[0].filler->compiled_set());
 }
 
-void Scan::read(const lsm::Snapshot& records, const partition::Dimensions& dimensions) {
+void Scan::read(const lsm::Snapshot& records, const partition::Dimensions& dimensions, uint64_t position) {
+  spec_.after = position > 0 ? std::optional(position) : std::nullopt;
   for (std::unique_ptr<lsm::Cursor>& cursor : records.scan(spec_)) {
     if (catalog_ && cursor->has_summary()) summarized_.push_back({cursors_.size(), cursor.get(), dimensions});
     read(std::move(cursor), dimensions);

@@ -8,9 +8,6 @@
 
 namespace millrace::window {
 
-// The hints that a scan for this set alone gives the storage.
-std::vector<lsm::Bound> bounds_for(const CompiledPaneSet& set);
-
 // One pass over some records. Use it, and its fillers, on one thread at a time.
 class Scan {
  public:
@@ -32,8 +29,8 @@ class Scan {
 
   // Lets summaries stand for the stored records that are added from now on.
   void use_summaries(std::shared_ptr<const catalog::State> catalog) { catalog_ = std::move(catalog); }
-  // Adds a partition's records.
-  void read(const lsm::Snapshot& records, const partition::Dimensions& dimensions);
+  // Adds a partition's records that were logged after `position`. Zero is before every record.
+  void read(const lsm::Snapshot& records, const partition::Dimensions& dimensions, uint64_t position);
   const lsm::ScanSpec& spec() const { return spec_; }
   // The cursor follows spec().
   void read(std::unique_ptr<lsm::Cursor> cursor, const partition::Dimensions& dimensions = {}) {

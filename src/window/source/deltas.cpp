@@ -14,12 +14,6 @@ uint64_t digest_of(const auto& value, partition::PartitionId partition) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), partition);
 }
 
-// A merger's panes may have been joined up to the windows' edges.
-void mark(const PaneSet& set, const TimeRanges& times, ChangesFound& changes) {
-  for (const TimeRange range : times.list)
-    changes.marked.add({set.between_edges(range.begin).begin, set.between_edges(range.end - 1us).end});
-}
-
 }  // namespace
 
 ChangePositions positions_of(std::span<const partition::Snapshot> views) {
@@ -35,6 +29,20 @@ bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Sn
     const auto position = positions.find(view.partition);
     return position != positions.end() && position->second.count > view.header.change_count;
   });
+}
+
+bool is_ahead_of(const Cut& cut, std::span<const partition::Snapshot> views) {
+  return std::ranges::any_of(views, [&](const partition::Snapshot& view) {
+    const auto place = cut.find(view.partition);
+    return place != cut.end() && place->second.doubted_in == view.header.doubted_in &&
+           place->second.index > view.position;
+  });
+}
+
+Cut cut_of(std::span<const partition::Snapshot> views) {
+  Cut cut;
+  for (const partition::Snapshot& view : views) cut[view.partition] = cut_of(view);
+  return cut;
 }
 
 TimeRanges moved_after(uint32_t restated, std::span<const partition::Snapshot> views) {
@@ -102,104 +110,20 @@ void note_corrections(const PaneSet& set, std::span<const partition::Snapshot> v
   }
 }
 
-const Deltas::Logged& Deltas::logged_after(const ChangePositions& positions, const Joined& joined) {
-  const auto [place, is_new] = logged_.try_emplace({positions, joined});
-  Logged& logged = place->second;
-  if (!is_new) return logged;
-  logged.rows = std::make_shared<LoggedRows>(LoggedRows{.types = types_, .dimensions = joined});
-  logged.removed = std::make_shared<LoggedRows>(*logged.rows);
-  for (const auto& [partition, position] : positions) {
-    const partition::Snapshot& view = view_of(views_, partition);
-    std::optional<partition::ChangedRows> changed = view.change_log.after(position.count, {}, &joined);
-    if (!changed) {
-      for (const partition::Change& change : view.header.changes.after(position.restated))
-        logged.marked.add(change.times);
-      continue;
-    }
-    for (const TimeRange times : changed->marked) logged.marked.add(times);
-    for (const partition::LoggedChanges& entry : changed->removing) {
-      for (const TimeRange times : entry.removed_times) logged.removed_times.add(times);
-      logged.removed->entries.push_back(removals_of(entry));
-    }
-    for (partition::LoggedChanges& entry : changed->logged)
-      logged.times.add(logged.rows->entries.emplace_back(std::move(entry)).extent);
+// Earlier corrections are left out, since no open window can count them.
+uint64_t corrections_after(const PaneSet& set, Timestamp sealed, std::span<const partition::Snapshot> views) {
+  uint64_t digest = 0;
+  std::optional<TimeRange> times;
+  for (const partition::Snapshot& view : views) {
+    const auto last_within = [&](TimeRange some) {
+      return std::max(view.records.last_tombstone(some),
+                      set.dimensions.empty() ? 0 : view.last_dimension_change(some));
+    };
+    if (last_within({}) == 0) continue;
+    if (!times) times = TimeRange{.begin = sealed == kBeginningOfTime ? sealed : set.needed_from(sealed)};
+    if (const uint64_t last = last_within(*times); last > 0) digest += digest_of(last, view.partition);
   }
-  return logged;
-}
-
-void Deltas::add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, const PanesWanted& wanted,
-                 std::span<const SealedAt> sealed, PanesFound& found) {
-  const auto add_pass = [&](TimeRange range, std::vector<PackedPane>& panes,
-                            const TimeRanges* logged) -> Pass& {
-    Pass pass{compiled_set, range, {}, cuts_for(set, range), shard_.count};
-    pass.is_unprivileged = wanted.is_unprivileged;
-    return jobs_.emplace_back(std::move(pass), &set, &found, &panes, logged).pass;
-  };
-  const auto bring_up = [&](const TimeRanges& ranges, const ChangePositions& positions,
-                            std::vector<PackedPane>& panes) {
-    for (const TimeRange range : ranges.list) {
-      const Logged& logged = logged_after(positions, set.dimensions);
-      mark(set, logged.marked.within(range), found.changes);
-      for (const auto& [rows, times, into] :
-           {std::tuple(logged.rows, &logged.times, &panes),
-            {logged.removed, &logged.removed_times, &found.changes.removed}}) {
-        if (!times->overlaps(range)) continue;
-        Pass& pass = add_pass(range, *into, times);
-        pass.logged = rows;
-        pass.is_of_removed = rows == logged.removed;
-        for (const auto& [partition, position] : positions) pass.after[partition] = position.count;
-      }
-    }
-  };
-
-  ChangePositions held;
-  for (const partition::Snapshot& view : views_) {
-    if (view.header.change_count == 0) continue;
-    const auto known = wanted.held.positions.find(view.partition);
-    held[view.partition] = known == wanted.held.positions.end() ? ChangePosition() : known->second;
-  }
-  if (!held.empty()) {
-    TimeRanges patched;
-    patched.add(wanted.held.range);
-    patched.remove(wanted.held.stale);
-    bring_up(patched, held, found.changes.deltas);
-    for (const SealedAt& some : sealed) bring_up({{some.range}}, some.positions, found.panes);
-  }
-  for (const TimeRange range : wanted.held.stale.list) {
-    Pass& pass = add_pass(range, found.panes, nullptr);
-    for (const partition::Snapshot& view : views_) pass.after[view.partition] = 0;
-  }
-}
-
-std::function<void()> Deltas::netting(size_t node_bytes) const {
-  std::vector<Logged> correcting;
-  for (const auto& [positions, logged] : logged_) {
-    if (!logged.removed->entries.empty()) correcting.push_back(logged);
-  }
-  if (correcting.empty()) return nullptr;
-  return [correcting, key = key_, node_bytes] {
-    for (const Logged& logged : correcting) cancel_out(*logged.rows, *logged.removed, key, node_bytes);
-  };
-}
-
-std::vector<Pass*> Deltas::passes() {
-  std::vector<Pass*> passes;
-  passes.reserve(jobs_.size());
-  for (Job& job : jobs_) passes.push_back(&job.pass);
-  return passes;
-}
-
-void Deltas::finish() {
-  for (auto& [pass, set, found, panes, logged] : jobs_) {
-    if (found->is_too_much) continue;
-    if (!pass.is_too_much) {
-      for (SplitPane& pane : pass.panes) panes->push_back(std::move(pane[shard_.index]));
-    } else if (logged != nullptr && !pass.is_slow) {
-      mark(*set, logged->within(pass.range), found->changes);
-    } else {
-      *found = {.is_too_much = true, .is_slow = pass.is_slow};
-    }
-  }
+  return digest;
 }
 
 }  // namespace millrace::window

@@ -35,6 +35,7 @@ constexpr size_t kPackedAtOnceBytes = size_t{4} << 20;
 struct Source {
   lsm::Snapshot records;
   partition::Dimensions dimensions;
+  uint64_t after = 0;
   std::shared_ptr<const LoggedRows> logged;  // In their stead.
 };
 
@@ -72,8 +73,8 @@ class Job {
                           is_limited = is_limited_, catalog = context_.catalog.state()] {
                            auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited, bytes);
                            opened->use_summaries(catalog);
-                           for (const auto& [records, dimensions, logged] : sources)
-                             logged ? opened->read(logged) : opened->read(records, dimensions);
+                           for (const auto& [records, dimensions, after, logged] : sources)
+                             logged ? opened->read(logged) : opened->read(records, dimensions, after);
                            return opened;
                          });
     const size_t step_bytes = std::min(kStepBytes, memory.limit_bytes / 16) / (is_limited_ ? 1 : 32);
@@ -146,7 +147,6 @@ class Job {
       const Duration time = std::max(std::chrono::round<Duration>(cost.total - noted.total), 0us);
       noted.total += time;
       const uint64_t records = cost.records - std::exchange(noted.records, cost.records);
-      if (!pass->cost) continue;
       // Changes come on top of the records by which a table's pace is counted.
       pass->work == SetCost::Work::kScanning ? pass->cost->add_scan(time, pass->logged ? 0 : records)
                                              : pass->cost->add(pass->work, time);
@@ -196,7 +196,7 @@ class Job {
       if (own > largest.first) largest = {own, pass};
       pass->is_slow |= filler->is_slow();
       pass->is_too_much |= filler->pane_count() > kPanesMax || filler->has_failed() || filler->is_slow() ||
-                           (pass->cost && pass->cost->is_suspended());
+                           pass->cost->is_suspended();
     }
     charge_.set(bytes);
     // A filler takes as much again when its tables double, and when its panes are packed.
@@ -246,7 +246,10 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
                 std::span<const partition::Snapshot> views, uint32_t event_time, Pace pace) {
   std::vector<Source> sources;
   for (const partition::Snapshot& view : views) {
-    if (!passes[0]->logged && view.records.extent(time)) sources.push_back({view.records, view.dimensions});
+    const auto known = passes[0]->after.find(view.partition);
+    const uint64_t after = known == passes[0]->after.end() ? 0 : known->second;
+    if (!passes[0]->logged && after < view.position && view.records.extent(time))
+      sources.push_back({view.records, view.dimensions, after});
   }
   if (passes[0]->logged) sources.push_back({.logged = passes[0]->logged});
   if (sources.empty()) co_return;
@@ -301,11 +304,12 @@ const partition::Snapshot& view_of(std::span<const partition::Snapshot> views,
 Task<> run_passes(const Context& context, partition::TableId table, std::vector<Pass*> passes,
                   std::span<const partition::Snapshot> views, Pace pace) {
   const uint32_t event_time = context.router.table(table)->event_time;
-  std::ranges::stable_sort(passes, {}, &Pass::range);
+  std::ranges::sort(passes, {}, &Pass::range);
   std::vector<std::pair<std::vector<Pass*>, TimeRange>> groups;
   for (Pass* pass : passes) {
     const auto shared = std::ranges::find_if(groups, [pass](const auto& group) {
-      return group.first[0]->logged == pass->logged && (pass->logged || pass->range.begin < group.second.end);
+      return group.first[0]->logged == pass->logged && group.first[0]->after == pass->after &&
+ (pass->logged || pass->range.begin < group.second.end);
     });
     auto& [members, time] = shared != groups.end() ? *shared : groups.emplace_back(std::vector<Pass*>(), pass->range);
     members.push_back(pass);

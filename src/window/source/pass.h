@@ -11,6 +11,9 @@ namespace millrace::window {
 // The most that a scan takes for the records that it sorts, and its tasks' cells.
 inline constexpr size_t kScanBytesMax = size_t{160} << 20;
 
+// A place in the log of each of some partitions. Any other is at zero, which is before every record.
+using Positions = std::map<partition::PartitionId, uint64_t>;
+
 // Cuts `range` at the windows' edges, and within `fine` also at multiples of kLivePaneMax.
 Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine = {});
 
@@ -21,9 +24,10 @@ struct Pass {
   Cuts cuts;
   uint32_t shard_count = 1;
   bool is_unprivileged = false;  // As in PanesWanted.
+  Positions after;               // It wants only the stored records that were logged later.
   // If it has these, it reads them and no stored records.
   std::shared_ptr<const LoggedRows> logged;
-  SharedSetCost cost;  // Null for a reader's. The pass is too much once that is suspended.
+  SharedSetCost cost;  // The pass is too much once that is suspended.
   SetCost::Work work = SetCost::Work::kScanning;
 
   std::vector<SplitPane> panes;
@@ -42,8 +46,8 @@ struct Pace {
   std::function<bool()> gives_way;
 };
 
-// Passes that read the same rows of the change logs, or stored records that overlap in time, share a scan.
-// Only a ScanQueue calls it.
+// Passes that read the same rows of the change logs, or stored records from the same positions that overlap in
+// time, share a scan. Only a ScanQueue calls it.
 Task<> run_passes(const Context& context, partition::TableId table, std::vector<Pass*> passes,
                   std::span<const partition::Snapshot> views, Pace pace);
 

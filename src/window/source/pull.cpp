@@ -22,6 +22,22 @@ void give_up_largest(std::span<PanesFound> sets) {
   *std::ranges::max_element(sets, {}, &PanesFound::bytes) = {.is_too_much = true};
 }
 
+Cut narrowed(const Cut& cut, std::span<const PartitionId> partitions) {
+  Cut some;
+  some.reserve(partitions.size());
+  for (const PartitionId id : partitions) {
+    if (const auto place = cut.find(id); place != cut.end()) some.insert(some.end(), *place);
+  }
+  return some;
+}
+
+OpenWanted narrowed(const OpenWanted& open, std::span<const PartitionId> partitions) {
+  OpenWanted some{.slice = open.slice};
+  for (const auto& [range, cut] : open.held) some.held.push_back({range, narrowed(cut, partitions)});
+  if (open.tail) some.tail = {open.tail->from, narrowed(open.tail->after, partitions)};
+  return some;
+}
+
 // Collects one answer for each partition of a pull.
 class Collector {
  public:
@@ -79,6 +95,7 @@ class Collector {
         if (const auto position = held.positions.find(id); position != held.positions.end())
           wanted.held.positions.insert(*position);
       }
+      if (open) wanted.open = narrowed(*open, message.partitions);
       std::ranges::copy_if(receipts, std::back_inserter(wanted.receipts), [&](const Receipt& receipt) {
         return std::ranges::binary_search(message.partitions, receipt.partition);
       });
@@ -132,6 +149,7 @@ class Collector {
     pulled_.partitions += reply.served.size();
     pulled_.cutoff = std::max(pulled_.cutoff, reply.cutoff);
     pulled_.is_consistent &= reply.is_consistent;
+    pulled_.cut.merge(reply.cut);
     for (size_t i = 0; i < reply.sets.size(); ++i) pulled_.sets.at(i).add(std::move(reply.sets[i]));
     charge_.set(bytes_of(pulled_.sets));
     if (!charge_.is_excessive()) return;
@@ -153,6 +171,7 @@ void count_arrival(Metrics& metrics, std::string_view how, const Pulled& pulled)
   for (const PanesFound& found : pulled.sets) {
     for (const PackedPane& pane : found.panes) cells += pane.cell_count;
     for (const PackedPane& pane : found.changes.deltas) cells += pane.cell_count;
+    for (const PackedPane& pane : found.open.tail) cells += pane.cell_count;
   }
   metrics[fmt::format("window_cells_{}_total", how)] += cells;
   metrics[fmt::format("window_bytes_{}_total", how)] += bytes_of(pulled.sets);
@@ -235,7 +254,7 @@ Task<PullPanes::Reply> gather(const Context& context, Pull request, std::vector<
       context.runtime, request.terms.priority, [request, sets = std::move(pulled.sets)]() mutable {
         for (size_t i = 0; i < sets.size(); ++i) {
           for (std::vector<PackedPane>* panes :
-               {&sets[i].panes, &sets[i].changes.deltas, &sets[i].changes.removed}) {
+               {&sets[i].panes, &sets[i].changes.deltas, &sets[i].changes.removed, &sets[i].open.tail}) {
             if (panes->size() > 1) *panes = combined(request.sets[i].set, *panes);
           }
         }
@@ -245,7 +264,8 @@ Task<PullPanes::Reply> gather(const Context& context, Pull request, std::vector<
   co_return {.served = without(partitions, pulled.missing),
              .sets = std::move(sets),
              .cutoff = pulled.cutoff,
-             .is_consistent = pulled.is_consistent};
+             .is_consistent = pulled.is_consistent,
+             .cut = std::move(pulled.cut)};
 }
 
 }  // namespace millrace::window

@@ -21,58 +21,20 @@ constexpr Duration kAwaitedFor = partition::ChangeLog::kKeptFor;
 constexpr Duration kSetKeptFor = 45s;
 constexpr size_t kPaneOverheadBytes = 128;
 
-bool has_same_counts(const ChangePositions& one, const ChangePositions& other) {
-  return std::ranges::equal(one, other, [](const auto& a, const auto& b) {
-    return a.first == b.first && a.second.count == b.second.count;
-  });
-}
-
-LoggedBetween read_change_logs(const partition::TableDef& table, const ChangePositions& after,
-                               std::span<const Snapshot> views, const std::set<partition::TableId>& joined) {
-  LoggedBetween between;
-  LoggedRows added{.types = types_of(table.schema), .dimensions = joined};
-  LoggedRows removed = added;
-  for (const auto& [partition, position] : after) {
-    const Snapshot& view = view_of(views, partition);
-    std::optional<partition::ChangedRows> changed = view.change_log.after(position.count, {}, &joined);
-    if (!changed) {
-      for (const partition::Change& change : view.header.changes.after(position.restated))
-        between.marked.add(change.times);
-      continue;
-    }
-    for (const TimeRange times : changed->marked) between.marked.add(times);
-    for (const partition::LoggedChanges& entry : changed->removing) {
-      for (const TimeRange times : entry.removed_times) between.removed_times.add(times);
-      removed.entries.push_back(removals_of(entry));
-    }
-    for (partition::LoggedChanges& entry : changed->logged)
-      between.added_times.add(added.entries.emplace_back(std::move(entry)).extent);
-  }
-  between.added = std::make_shared<LoggedRows>(std::move(added));
-  between.removed = std::make_shared<LoggedRows>(std::move(removed));
-  return between;
-}
-
 }  // namespace
 
-Origin::Origin(std::span<const Snapshot> views) {
+Origin::Origin(std::span<const Snapshot> views) : cut(cut_of(views)) {
   for (const Snapshot& view : views) {
-    positions.push_back(view.position);
-    changes[view.partition] = position_of(view);
-    traced_before = std::min(traced_before, view.header.seal);
+    traced_before = std::min(traced_before, std::max(view.header.seal, view.header.read_mark));
     losses += view.last_loss + view.header.last_loss + view.header.restored_at;
   }
 }
 
-bool Origin::agrees_with(const Origin& other, TimeRange time) const {
-  return losses == other.losses && has_same_counts(changes, other.changes) &&
-         (positions == other.positions || time.end <= std::min(traced_before, other.traced_before));
-}
-
 bool Origin::leads_to(const Origin& later, TimeRange time) const {
-  return losses == later.losses && time.end <= std::min(traced_before, later.traced_before) &&
-         std::ranges::equal(changes, later.changes, [](const auto& a, const auto& b) {
-           return a.first == b.first && a.second.count <= b.second.count;
+  return losses == later.losses && time.end <= traced_before &&
+         std::ranges::equal(cut, later.cut, [](const auto& one, const auto& other) {
+           return one.first == other.first && one.second.doubted_in == other.second.doubted_in &&
+                  one.second.index <= other.second.index;
          });
 }
 
@@ -94,32 +56,31 @@ RecentScans::Set& RecentScans::of(partition::TableId table, PaneSetId set) {
   return found;
 }
 
-std::shared_ptr<const LoggedBetween> RecentScans::logged(const partition::TableDef& table,
-                                                         const ChangePositions& after,
-                                                         const std::shared_ptr<const Origin>& origin,
-                                                         std::span<const Snapshot> views,
-                                                         const std::set<partition::TableId>& joined) {
-  const auto found = std::ranges::find_if(logged_, [&](const Logged& one) {
-    return one.table == table.id && one.after == after && one.origin->losses == origin->losses &&
-           has_same_counts(one.origin->changes, origin->changes) && one.between->added->dimensions == joined &&
-           one.between->added->types.size() == table.schema.size();
+std::shared_ptr<const ChangesSince> RecentScans::changes_since(const partition::TableDef& table,
+                                                               const Standing& after,
+                                                               const std::shared_ptr<const Origin>& origin,
+                                                               std::span<const Snapshot> views,
+                                                               const std::set<partition::TableId>& joined) {
+  // The sets of one pull mostly ask alike, so the newest come first.
+  auto found = std::ranges::find_if(logged_ | std::views::reverse, [&](const Logged& one) {
+    return one.table == table.id && (one.origin == origin || *one.origin == *origin) && one.after == after &&
+           one.changes->added->dimensions == joined && one.changes->added->types.size() == table.schema.size();
   });
-  Logged& logged = found != logged_.end()
+  Logged& logged = found != logged_.rend()
                        ? *found
                        : logged_.emplace_back(table.id, after, origin,
-                                              std::make_shared<LoggedBetween>(
-                                                  read_change_logs(table, after, views, joined)));
+                                              std::make_shared<ChangesSince>(table, after, views, joined));
   logged.used_at = context_.runtime.now();
-  return logged.between;
+  return logged.changes;
 }
 
 void RecentScans::start(const PullTerms& terms, std::vector<SharedPart> parts, std::vector<Snapshot> views) {
   if (parts.empty()) return;
-  ScanQueue::Order order{terms.table, parts[0]->urgency, terms.is_apart, {}, std::move(views)};
+  ScanQueue::Order order{terms.table, parts[0]->urgency, terms.is_apart, std::move(views)};
   const auto ending = std::make_shared<Ending>(Signal(context_.runtime));
   for (const SharedPart& part : parts) {
     part->ending = ending;
-    order.joined.insert(part->set->dimensions.begin(), part->set->dimensions.end());
+    of(terms.table, part->set->id).parts.push_back(part);
     order.passes.emplace_back(part, &part->pass);
   }
   std::erase_if(running_, [](const Running& running) { return running.task.size() == 0; });
@@ -132,7 +93,7 @@ Task<> RecentScans::run(ScanQueue::Order order, std::span<const SharedPart> part
   const partition::TableId table = order.table;
   std::vector<SharedSetCost> jobs;
   for (const SharedPart& part : parts) {
-    if (order.urgency != kHistory) jobs.emplace_back(part->pass.cost)->begin_job(context_.runtime.now());
+    if (order.urgency <= kBases) jobs.emplace_back(part->pass.cost)->begin_job(context_.runtime.now());
   }
   const auto working = on_release([&runtime = context_.runtime, jobs = std::move(jobs)] {
     for (const SharedSetCost& cost : jobs) cost->end_job(runtime.now());
@@ -141,9 +102,9 @@ Task<> RecentScans::run(ScanQueue::Order order, std::span<const SharedPart> part
   Result<> outcome;
   try {
     co_await cancel_out_rows(table, parts, order.urgency == kHistory ? Priority::kScan : Priority::kPane);
-    const std::vector<Snapshot> views = co_await queue_.read(std::move(order));
+    co_await queue_.read(order);
     for (const SharedPart& part : parts) {
-      if (!part->between) note_corrections(*part->set, views, part->pass.panes);
+      if (!part->changes) note_corrections(*part->set, order.views, part->pass.panes);
     }
   } catch (const Error& error) {
     outcome = std::unexpected(for_caller(error));
@@ -170,20 +131,20 @@ Task<> RecentScans::run(ScanQueue::Order order, std::span<const SharedPart> part
 Task<> RecentScans::cancel_out_rows(partition::TableId table, std::span<const SharedPart> parts,
                                     Priority priority) const {
   for (const SharedPart& first : parts) {
-    if (!first->between || first->pass.logged) continue;
-    std::array rows{first->between->added, first->between->removed};
+    if (!first->changes || first->pass.logged) continue;
+    std::array rows{first->changes->added, first->changes->removed};
     if (!rows[1]->entries.empty()) {
       rows = co_await offload(context_.runtime, priority,
-                              [rows, key = context_.router.table(table)->key,
+                              [rows, def = context_.router.table(table),
                                bytes = context_.runtime.memory().limit_bytes()] {
                                 const auto added = std::make_shared<LoggedRows>(*rows[0]);
                                 const auto removed = std::make_shared<LoggedRows>(*rows[1]);
-                                cancel_out(*added, *removed, key, bytes);
+                                cancel_out(*added, *removed, *def, bytes);
                                 return decltype(rows){added, removed};
                               });
     }
     for (const SharedPart& part : parts) {
-      if (part->between == first->between) part->pass.logged = rows[part->is_of_removed ? 1 : 0];
+      if (part->changes == first->changes) part->pass.logged = rows[part->is_of_removed ? 1 : 0];
     }
   }
 }
@@ -199,7 +160,7 @@ bool RecentScans::is_wanted(const Part& part) const {
   if (charge_.is_excessive()) return false;
   const bool is_fetched = part.fetched_by.size() >= part.pass.shard_count;
   if (context_.memory->is_short()) return !is_fetched && unused <= kKeptFor;
-  const bool is_base = !part.between && part.pass.work == SetCost::Work::kScanning;
+  const bool is_base = !part.changes && part.pass.work == SetCost::Work::kScanning;
   return unused <= (is_base && !is_fetched ? kAwaitedFor : kKeptFor);
 }
 

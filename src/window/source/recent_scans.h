@@ -4,7 +4,7 @@
 // Nothing here is ever updated, and losing any of it costs only a scan.
 #pragma once
 
-#include "window/source/protocol.h"
+#include "window/source/changes_since.h"
 #include "window/source/scan_queue.h"
 
 namespace millrace::window {
@@ -13,24 +13,13 @@ namespace millrace::window {
 struct Origin {
   explicit Origin(std::span<const partition::Snapshot> views);
 
-  // Whether the records of `time` are the same at both.
-  bool agrees_with(const Origin& other, TimeRange time) const;
-  // Whether those of `later` are these, with what the change logs have in between.
+  bool operator==(const Origin&) const = default;
+  // Whether the records of `time` at `later` are these, with the changes that were logged in between.
   bool leads_to(const Origin& later, TimeRange time) const;
 
-  std::vector<uint64_t> positions;
-  ChangePositions changes;                // Of each partition.
-  Timestamp traced_before = kEndOfTime;  // Any later entry that changes a record before this counts as a change.
-  uint64_t losses = 0;                    // After a loss, the same numbers may stand for other entries.
-};
-
-// What the partitions have logged between two of their ChangePositions.
-struct LoggedBetween {
-  std::shared_ptr<const LoggedRows> added;
-  std::shared_ptr<const LoggedRows> removed;
-  TimeRanges added_times;
-  TimeRanges removed_times;
-  TimeRanges marked;  // Where those are not all.
+  Cut cut;
+  Timestamp traced_before = kEndOfTime;  // Every later change of a record before this is logged.
+  uint64_t losses = 0;                   // After one, the same numbers may stand for other entries.
 };
 
 class RecentScans {
@@ -50,9 +39,11 @@ class RecentScans {
     Pass pass;
     SharedPaneSet set;
     std::shared_ptr<const Origin> origin;
-    std::shared_ptr<const LoggedBetween> between;  // Null if it is of stored records.
+    std::shared_ptr<const ChangesSince> changes;  // Null if it is of stored records.
     bool is_of_removed = false;
+    bool is_fine = false;  // Whether it is cut at every multiple of kLivePaneMax.
     ScanQueue::Urgency urgency;
+    bool is_apart;
 
     std::shared_ptr<Ending> ending;
     Instant used_at;
@@ -75,7 +66,7 @@ class RecentScans {
   // The result stays valid until the next wait.
   Set& of(partition::TableId table, PaneSetId set);
   // From `after` to `views`, which are at `origin`. Those who ask alike get the same, and so share its scans.
-  std::shared_ptr<const LoggedBetween> logged(const partition::TableDef& table, const ChangePositions& after,
+  std::shared_ptr<const ChangesSince> changes_since(const partition::TableDef& table, const Standing& after,
                                               const std::shared_ptr<const Origin>& origin,
                                               std::span<const partition::Snapshot> views,
                                               const std::set<partition::TableId>& joined);
@@ -86,9 +77,9 @@ class RecentScans {
  private:
   struct Logged {
     partition::TableId table;
-    ChangePositions after;
+    Standing after;
     std::shared_ptr<const Origin> origin;
-    std::shared_ptr<const LoggedBetween> between;
+    std::shared_ptr<const ChangesSince> changes;
     Instant used_at;
   };
 

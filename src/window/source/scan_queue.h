@@ -22,30 +22,25 @@ class ScanQueue {
     partition::TableId table;
     Urgency urgency;
     bool is_apart = false;  // As in PullTerms.
-    std::set<partition::TableId> joined;  // By any of its passes.
     std::vector<partition::Snapshot> views;
-    bool takes_later_views = false;  // Whether later snapshots of the same partitions would do too.
     std::vector<std::shared_ptr<Pass>> passes;
   };
 
   explicit ScanQueue(const Context& context);
 
-  // Runs the passes, and returns the snapshots that they have read. Throws kBusy if too much history waits.
-  // A scan ends early once all who wait for it have given up.
-  Task<std::vector<partition::Snapshot>> read(Order order);
+  // Throws kBusy if too much history waits. A scan ends early once all who wait for it have given up.
+  Task<> read(Order order);
 
  private:
   // Orders that run as one.
   struct Batch {
     Order order;
-    TimeRange time;
     Signal ended;
     std::optional<Result<>> outcome;
     TaskScope task;
   };
 
-  bool is_shareable(const Order& order) const;
-  std::shared_ptr<Batch> join(Order& order);
+  std::shared_ptr<Batch> join(const Order& order);
   Task<> run(Batch& batch);
 
   const Context& context_;

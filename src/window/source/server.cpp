@@ -3,6 +3,7 @@
 #include "partition/host/disk_watch.h"
 #include "partition/table/small_dimension.h"
 #include "window/definition/milestone.h"
+#include "window/source/deltas.h"
 #include "window/source/pull.h"
 #include "window/source/survey.h"
 
@@ -20,10 +21,10 @@ void check_known(const Context& context, partition::TableId table) {
   }
 }
 
-Result<PaneCache::Known> compiled(const Bytes& def) {
+Result<KnownSet> compiled(const Bytes& def) {
   try {
     auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(def));
-    return PaneCache::Known{set, std::make_shared<CompiledPaneSet>(set->def)};
+    return KnownSet{set, std::make_shared<CompiledPaneSet>(set->def)};
   } catch (const Error& error) {
     return std::unexpected(error);
   }
@@ -44,13 +45,13 @@ JoinedState joined_by(const SurveyRecords& request, std::span<const partition::S
 
 }  // namespace
 
-PaneServer::PaneServer(const Context& context) : context_(context), cache_(context) {
+PaneServer::PaneServer(const Context& context) : context_(context), source_(context) {
   const auto handler = [this](Caller, auto request) { return answer(std::move(request)); };
   handlers_ = {context.rpc.serve<PullPanes>(handler), context.rpc.serve<GatherPanes>(handler),
                context.rpc.serve<SurveyRecords>(handler), context.rpc.serve<GatherSurveys>(handler)};
 }
 
-Task<std::expected<std::vector<Result<PaneCache::Known>>, std::vector<PaneSetId>>> PaneServer::recall(
+Task<std::expected<std::vector<Result<KnownSet>>, std::vector<PaneSetId>>> PaneServer::recall(
     const PullPanes& request) {
   check_known(context_, request.terms.table);
   const Instant now = context_.runtime.now();
@@ -58,11 +59,11 @@ Task<std::expected<std::vector<Result<PaneCache::Known>>, std::vector<PaneSetId>
     std::erase_if(sets_, [&](const auto& set) { return set.second.used_at < forgotten_at_; });
     forgotten_at_ = now;
   }
-  std::vector<Result<PaneCache::Known>> sets;
+  std::vector<Result<KnownSet>> sets;
   std::vector<PaneSetId> unknown;
   for (const PanesWanted& wanted : request.sets) {
     const auto found = sets_.find(wanted.set);
-    sets.push_back(found == sets_.end() ? PaneCache::Known() : found->second.known);
+    sets.push_back(found == sets_.end() ? KnownSet() : found->second.known);
     if (found != sets_.end()) found->second.used_at = now;
     if (found == sets_.end() && wanted.def.empty()) unknown.push_back(wanted.set);
   }
@@ -76,18 +77,26 @@ Task<std::expected<std::vector<Result<PaneCache::Known>>, std::vector<PaneSetId>
     return sets;
   });
   if (request.terms.purpose == PullTerms::Purpose::kOnce) co_return sets;
-  for (const Result<PaneCache::Known>& known : sets) {
+  for (const Result<KnownSet>& known : sets) {
     if (known) sets_.try_emplace(known->set->id, *known, now);
   }
   co_return sets;
 }
 
 Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find, std::string_view step) {
+  // A merger of 0.5.1 then drops its open panes. It would add any that came without a receipt to its next seal.
+  if (request.terms.purpose == PullTerms::Purpose::kRefresh) {
+    check_known(context_, request.terms.table);
+    const size_t count = std::exchange(request.sets, {}).size();
+    PullPanes::Reply reply = co_await find(std::move(request), {});
+    reply.sets.assign(count, {.is_too_much = true});
+    co_return reply;
+  }
   auto sets = co_await recall(request);
   if (!sets) co_return {.unknown = std::move(sets.error())};
-  std::vector<PaneCache::Known> runnable;
+  std::vector<KnownSet> runnable;
   for (size_t i = 0; PanesWanted& wanted : std::exchange(request.sets, {})) {
-    const Result<PaneCache::Known>& known = (*sets)[i++];
+    const Result<KnownSet>& known = (*sets)[i++];
     if (!known) continue;
     // Or this node might yet stop tracing the dimension's changes, as for a view that was dropped earlier.
     if (const uint32_t view = std::to_underlying(known->set->joined_for);
@@ -100,16 +109,17 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find, std
   if (const Shard slice = request.terms.shard;
       request.terms.purpose == PullTerms::Purpose::kOnce && slice.count > 1) {
     runnable = co_await offload(context_.runtime, request.terms.priority, [runnable, slice]() mutable {
-      for (PaneCache::Known& known : runnable)
+      for (KnownSet& known : runnable)
         known.compiled_set = std::make_shared<CompiledPaneSet>(known.set->def, slice);
       return runnable;
     });
   }
-  const bool is_seal = request.terms.purpose == PullTerms::Purpose::kSeal;
-  const std::optional<Timestamp> through = is_seal ? end_of(request.sets) : std::nullopt;
+  const std::optional<Timestamp> slice_end = end_of_slices(request.sets);
+  const std::optional<Timestamp> through =
+      is_for_finals(request) ? std::optional(request.terms.level.sealed_through) : slice_end;
   const Instant began = context_.runtime.now();
   PullPanes::Reply reply = co_await find(std::move(request), runnable);
-  if (through) log_milestone(step, *through, context_.runtime.now() - began);
+  if (through > kBeginningOfTime) log_milestone(fmt::format("{}{}", slice_end ? "base_" : "", step), *through, context_.runtime.now() - began);
   reply.sets.resize(runnable.size());
   for (size_t i = 0; i < sets->size(); ++i) {
     if (!(*sets)[i])
@@ -122,16 +132,21 @@ Task<PullPanes::Reply> PaneServer::answer(PullPanes request) {
   const PullTerms terms = request.terms;
   return partition::unless_disk_hangs(
       context_.runtime, context_.partitions, terms.table,
-      answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_), "answered"));
+      answer_with(std::move(request), std::bind_front(&PaneSource::answer, &source_), "answered"));
 }
 
 Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
   const PullTerms terms = request.pull.terms;
-  const auto find = [this, patience = request.patience](PullPanes asked, std::vector<PaneCache::Known> sets) {
+  const auto find = [this, patience = request.patience](PullPanes asked, std::vector<KnownSet> sets) {
     Pull pull{asked.terms};
-    for (size_t i = 0; PanesWanted& wanted : asked.sets)
-      pull.sets.push_back({sets[i++].set, wanted.range, std::move(wanted.receipts), wanted.is_unprivileged,
-                           std::move(wanted.held), wanted.changes});
+    for (size_t i = 0; PanesWanted& wanted : asked.sets) {
+      pull.sets.push_back({.set = sets[i++].set,
+                           .range = wanted.range,
+                           .is_unprivileged = wanted.is_unprivileged,
+                           .held = std::move(wanted.held),
+                           .changes = wanted.changes,
+                           .open = std::move(wanted.open)});
+    }
     return gather(context_, std::move(pull), std::move(asked.partitions), patience);
   };
   return partition::unless_disk_hangs(context_.runtime, context_.partitions, terms.table,
@@ -142,7 +157,7 @@ Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) {
   partition::Views views =
       co_await context_.partitions.read(request.table, request.partitions, request.level);
   SurveyRecords::Reply reply{std::move(views.redirected)};
-  if (request.pinned_read != 0) cache_.pinned().pin(request, views.served);
+  if (request.pinned_read != 0) source_.pinned().pin(request, views.served);
   if (!request.level.dimensions.empty()) reply.joined = joined_by(request, views.served, context_.rpc.self());
   for (const partition::Snapshot& view : views.served) {
     reply.cutoff = std::max(reply.cutoff, view.header.cutoff);

@@ -1,7 +1,7 @@
 // Answers requests for panes and surveys, as a leader or as a gatherer.
 #pragma once
 
-#include "window/source/cache.h"
+#include "window/source/pane_source.h"
 
 namespace millrace::window {
 
@@ -9,13 +9,13 @@ class PaneServer {
  public:
   explicit PaneServer(const Context& context);
 
-  bool holds_up_finals(partition::TableId table) const { return cache_.holds_up_finals(table); }
+  bool holds_up_finals(partition::TableId table) const { return source_.holds_up_finals(table); }
 
  private:
-  using Find = std::function<Task<PullPanes::Reply>(PullPanes, std::vector<PaneCache::Known>)>;
+  using Find = std::function<Task<PullPanes::Reply>(PullPanes, std::vector<KnownSet>)>;
 
   struct Remembered {
-    PaneCache::Known known;
+    KnownSet known;
     Instant used_at;
   };
 
@@ -26,13 +26,13 @@ class PaneServer {
   // Has `find` answer the request without the sets that cannot run on this node.
   Task<PullPanes::Reply> answer_with(PullPanes request, Find find, std::string_view step);
   // The request's sets, or else the ids of those that it must spell out.
-  Task<std::expected<std::vector<Result<PaneCache::Known>>, std::vector<PaneSetId>>> recall(
+  Task<std::expected<std::vector<Result<KnownSet>>, std::vector<PaneSetId>>> recall(
       const PullPanes& request);
 
   const Context& context_;
   std::map<PaneSetId, Remembered> sets_;
   Instant forgotten_at_;
-  PaneCache cache_;
+  PaneSource source_;
   std::vector<std::shared_ptr<void>> handlers_;
 };
 

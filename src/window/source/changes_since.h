@@ -1,0 +1,43 @@
+// The rows that a merger's panes lack, or should no longer have, from the partitions' change logs.
+#pragma once
+
+#include "window/scan/change_cursor.h"
+#include "window/source/protocol.h"
+
+namespace millrace::window {
+
+// Where some panes stand in the logs of one leader's partitions.
+struct Standing {
+  struct Piece {
+    Timestamp end;
+    Cut cut;
+
+    bool operator==(const Piece&) const = default;
+  };
+
+  // Panes that were sealed at these positions. No change of open time concerns them.
+  static Standing of_sealed(const ChangePositions& positions, std::span<const partition::Snapshot> views);
+  // It leaves out where they begin and end, so that sets which differ only in that share a scan.
+  static Standing of_open(std::span<const OpenPanes> held, std::span<const partition::Snapshot> views);
+
+  bool operator==(const Standing&) const = default;
+
+  std::vector<Piece> pieces;  // Between them they have all time.
+  bool is_sealed = false;
+};
+
+struct ChangesSince {
+  // Up to `views`, for sets that join those dimensions.
+  ChangesSince(const partition::TableDef& table, const Standing& standing,
+               std::span<const partition::Snapshot> views, const std::set<partition::TableId>& joined);
+
+  // A row may be in both. See cancel_out().
+  std::shared_ptr<const LoggedRows> added;
+  std::shared_ptr<const LoggedRows> removed;
+  // These cover their times.
+  TimeRanges added_times;
+  TimeRanges removed_times;
+  TimeRanges marked;  // Where they are not all that has changed.
+};
+
+}  // namespace millrace::window

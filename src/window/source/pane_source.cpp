@@ -1,0 +1,140 @@
+#include "window/source/pane_source.h"
+
+#include "base/handle.h"
+#include "window/source/deltas.h"
+#include "window/source/logged_pass.h"
+#include "window/source/pull.h"
+
+namespace millrace::window {
+namespace {
+
+using partition::Snapshot;
+using Purpose = PullTerms::Purpose;
+
+// A final may wait for the seal before its own as well, and then for the merger.
+constexpr Duration kSealSlowAfter = 750ms;
+// Slower feeds would not help a slow set's seal that has taken this long.
+constexpr Duration kSealStuckAfter = 30s;
+
+bool has_tail(const PullPanes& request) {
+  return std::ranges::any_of(request.sets, [](const PanesWanted& set) { return set.open && set.open->tail; });
+}
+
+}  // namespace
+
+std::optional<Timestamp> end_of_slices(std::span<const PanesWanted> sets) {
+  std::optional<Timestamp> end;
+  for (const PanesWanted& set : sets) {
+    if (set.open && !is_empty(set.open->slice)) end = std::max(end, std::optional(set.open->slice.end));
+  }
+  return end;
+}
+
+bool is_for_finals(const PullPanes& request) {
+  return request.terms.purpose == Purpose::kSeal && request.terms.priority == Priority::kPane &&
+         !has_tail(request) && !end_of_slices(request.sets);
+}
+
+PaneSource::PaneSource(const Context& context) : context_(context) {}
+
+Task<PullPanes::Reply> PaneSource::answer(PullPanes request, std::vector<KnownSet> sets) {
+  PullTerms& terms = request.terms;
+  std::set<partition::TableId> joined;
+  for (const KnownSet& known : sets) joined.insert(known.set->dimensions.begin(), known.set->dimensions.end());
+  terms.level.joins = !joined.empty();
+  terms.level.dimensions.assign(joined.begin(), joined.end());
+  const std::shared_ptr<RecentSnapshots::Meeting> meeting = co_await snapshots_.meet(terms);
+  const uint32_t next_id = context_.catalog.state()->next_id;
+  const Instant asked_at = context_.runtime.now();
+  PullPanes::Reply reply;
+  std::vector<Snapshot> views = co_await read(request, reply);
+  if (views.empty() || !reply.is_consistent || terms.purpose == Purpose::kRefresh) co_return reply;
+
+  if (terms.purpose == Purpose::kOnce) {
+    co_await answer_reader(request, sets, std::move(views), reply);
+  } else {
+    std::shared_ptr<void> sealing;
+    if (is_for_finals(request)) {
+      const auto seal = sealing_.emplace(sealing_.end(), terms.table, context_.runtime.now(), terms.is_apart);
+      sealing = on_release([this, seal] { sealing_.erase(seal); });
+    }
+    const auto latest =
+        std::make_shared<RecentSnapshots::Taken>(terms.table, terms.level, next_id, asked_at, std::move(views));
+    const RecentSnapshots::SharedTaken taken =
+        snapshots_.choose(request, meeting.get(), latest, newest_base(scans_, request, *latest->origin).get());
+    reply.sets = co_await answer_merger(context_, scans_, request, sets, *taken);
+    reply.cut = taken->origin->cut;
+    note_latest(latest->views, reply.sets);
+  }
+  fit_in_message(reply.sets);
+  co_return reply;
+}
+
+bool PaneSource::holds_up_finals(partition::TableId table) const {
+  return std::ranges::any_of(sealing_, [&, now = context_.runtime.now()](const Seal& seal) {
+    const Duration taken = now - seal.since;
+    return seal.table == table && taken >= kSealSlowAfter && (!seal.is_apart || taken < kSealStuckAfter);
+  });
+}
+
+Task<std::vector<Snapshot>> PaneSource::read(const PullPanes& request, PullPanes::Reply& reply) const {
+  const PullTerms& terms = request.terms;
+  partition::Views views = co_await context_.partitions.read(terms.table, request.partitions, terms.level);
+  // Such a pull needs every partition anyway. Without one that is merely slow, the others would be scanned
+  // once for this shard, and again for the rest.
+  if (terms.purpose == Purpose::kSeal && terms.priority != Priority::kRevision && !has_tail(request) &&
+      std::ranges::count(views.redirected, context_.rpc.self(), &partition::Redirect::leader) > 0)
+    views.served.clear();
+  reply.redirects = std::move(views.redirected);
+  for (const Snapshot& view : views.served) {
+    reply.served.push_back(view.partition);
+    reply.cutoff = std::max(reply.cutoff, view.header.cutoff);
+    reply.is_consistent &= terms.purpose == Purpose::kRefresh || view.header.last_loss <= terms.level.restated;
+  }
+  // A leader that has been deposed may not know it yet.
+  reply.is_consistent &= !is_ahead_of(request, views.served);
+  if (terms.sliced_read != 0) {
+    reply.is_consistent &= pinned_.go_back(request, views.served);
+    if (reply.is_consistent) reply.is_consistent = co_await pinned_.join_named(terms, views.served);
+  } else if (terms.as_of || terms.at) {
+    reply.is_consistent &= snapshots_.go_back(terms, views.served);
+  }
+  co_return std::move(views.served);
+}
+
+// Its scan ends if the caller gives up.
+Task<> PaneSource::answer_reader(const PullPanes& request, std::span<const KnownSet> sets,
+                                 std::vector<Snapshot> views, PullPanes::Reply& reply) {
+  const PullTerms& terms = request.terms;
+  // A merger's finals wait for the cells that it has lost.
+  const bool is_urgent = terms.priority != Priority::kScan && (terms.as_of || terms.at);
+  ScanQueue::Order order{terms.table, is_urgent ? ScanQueue::Urgency::kFinals : ScanQueue::Urgency::kHistory,
+                         terms.is_apart, views};
+  for (size_t i = 0; i < sets.size(); ++i) {
+    const PanesWanted& wanted = request.sets[i];
+    Pass& pass = *order.passes.emplace_back(std::make_shared<Pass>(
+        sets[i].compiled_set, wanted.range, cuts_for(*sets[i].set, wanted.range), terms.shard.count));
+    pass.cost = std::make_shared<SetCost>();
+    PanesFound& found = reply.sets.emplace_back();
+    if (!wanted.changes) continue;
+    found.changes = read_from_change_logs(pass, *sets[i].set, *wanted.changes,
+                                          *context_.router.table(terms.table), views);
+  }
+  co_await queue_.read(order);
+
+  for (size_t i = 0; i < sets.size(); ++i) {
+    Pass& pass = *order.passes[i];
+    PanesFound& found = reply.sets[i];
+    note_corrections(*sets[i].set, views, pass.panes);
+    found.changes.stamp.add(stamp_of(sets[i].set->dimensions, pass.range, views));
+    found.processor_time = pass.cost->take_unreported();
+    found.is_too_much = pass.is_too_much;
+    found.is_slow = pass.is_too_much && pass.is_slow;
+    if (terms.sliced_read != 0) found.changes.positions = positions_of(views);
+    if (pass.is_too_much) continue;
+    for (SplitPane& pane : pass.panes) found.panes.push_back(std::move(pane[terms.shard.index]));
+  }
+  if (terms.sliced_read != 0) pinned_.keep(terms.sliced_read, views);
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,122 @@
+#include "window/source/recent_snapshots.h"
+
+#include "base/handle.h"
+#include "window/source/deltas.h"
+
+namespace millrace::window {
+namespace {
+
+using partition::Snapshot;
+using Taken = RecentSnapshots::Taken;
+
+// The shard's finals may wait behind the pull.
+constexpr Duration kMeetingTimeMax = 100ms;
+
+// Whether the request could have been answered from `earlier`, had it come then.
+bool will_do(const Taken& earlier, const Taken& latest, const PullPanes& request) {
+  const partition::ReadLevel& had = earlier.level;
+  const partition::ReadLevel& wanted = latest.level;
+  return earlier.table == latest.table && earlier.next_id == latest.next_id &&
+         had.sealed_through >= wanted.sealed_through && had.restated >= wanted.restated &&
+         earlier.origin->traced_before >= wanted.read_through &&
+         std::ranges::includes(had.dimensions, wanted.dimensions) && has_dimensions(wanted.dimensions, earlier.views) &&
+         earlier.origin->leads_to(*latest.origin, {.end = kBeginningOfTime}) &&
+         !is_ahead_of(request, earlier.views);
+}
+
+Duration age_max(const PullPanes& request) {
+  if (request.terms.age_max > 0us) return request.terms.age_max;
+  const auto has_tail = [](const PanesWanted& set) { return set.open && set.open->tail; };
+  return std::ranges::any_of(request.sets, has_tail) ? 0us : RecentSnapshots::kKeptFor;
+}
+
+// Whether all that mergers can have panes of is as it was at `place`.
+bool is_unchanged_since(const CutPosition& place, const Snapshot& view) {
+  if (place.doubted_in != view.header.doubted_in || place.changes.count != view.header.change_count)
+    return false;
+  if (place.index == view.position) return true;
+  const std::optional<partition::ChangedRows> open = view.open_change_log.after(place.index);
+  return open && open->logged.empty() && open->removing.empty() && open->marked.empty();
+}
+
+}  // namespace
+
+bool is_ahead_of(const PullPanes& request, std::span<const Snapshot> views) {
+  return std::ranges::any_of(request.sets, [&](const PanesWanted& set) {
+    if (is_ahead_of(set.held.positions, views)) return true;
+    return set.open &&
+           ((set.open->tail && is_ahead_of(set.open->tail->after, views)) ||
+            std::ranges::any_of(set.open->held, [&](const OpenPanes& held) { return is_ahead_of(held.cut, views); }));
+  });
+}
+
+Task<std::shared_ptr<RecentSnapshots::Meeting>> RecentSnapshots::meet(const PullTerms& terms) {
+  if (!terms.together || !terms.level.confirmed) co_return nullptr;
+  const std::pair key(terms.table, terms.purpose);
+  const auto end = [this, key] { meetings_.extract(key).mapped()->ended.notify(); };
+  if (!meetings_.contains(key))
+    meetings_[key] = std::make_shared<Meeting>(Signal(runtime_), runtime_.after(kMeetingTimeMax, end));
+  const std::shared_ptr<Meeting> meeting = meetings_.at(key);
+  meeting->shards.insert(terms.shard.index);
+  if (meeting->shards.size() >= terms.shard.count) {
+    meeting->timer = {};
+    end();
+  } else {
+    co_await meeting->ended.wait();
+  }
+  co_return meeting;
+}
+
+RecentSnapshots::SharedTaken RecentSnapshots::choose(const PullPanes& request, Meeting* meeting,
+                                                     SharedTaken latest, const Origin* scanned) {
+  if (meeting != nullptr) {
+    if (!meeting->taken) meeting->taken = latest;
+    if (will_do(*meeting->taken, *latest, request)) return use(meeting->taken);
+  }
+  if (request.terms.level.confirmed) return use(std::move(latest));
+  const Instant oldest = latest->at - age_max(request);
+  const auto first = std::ranges::find_if(kept_, [&](const Kept& kept) {
+    const Taken& taken = *kept.taken;
+    if (scanned != nullptr && !scanned->leads_to(*taken.origin, {.end = kBeginningOfTime})) return false;
+    // A base takes a while, and shards that come meanwhile should need no delta on top of it.
+    return (taken.at > oldest || taken.origin.get() == scanned) && will_do(taken, *latest, request);
+  });
+  return use(first != kept_.end() ? first->taken : std::move(latest));
+}
+
+RecentSnapshots::SharedTaken RecentSnapshots::use(SharedTaken taken) {
+  auto kept = std::ranges::find(kept_, taken, &Kept::taken);
+  if (kept == kept_.end()) kept = kept_.emplace(kept_.end(), taken);
+  ++kept->users;
+  kept->expiry = {};
+  return {on_release([this, kept] {
+            if (--kept->users == 0) kept->expiry = runtime_.after(kKeptFor, [this, kept] { kept_.erase(kept); });
+          }),
+          taken.get()};
+}
+
+bool RecentSnapshots::go_back(const PullTerms& terms, std::span<Snapshot> views) const {
+  const auto is_wanted = [&](const Snapshot& view) {
+    if (terms.at) {
+      const auto place = terms.at->find(view.partition);
+      return place != terms.at->end() && place->second.index <= view.position &&
+             is_unchanged_since(place->second, view);
+    }
+    const auto position = terms.as_of->find(view.partition);
+    return view.header.change_count == (position == terms.as_of->end() ? 0 : position->second.count);
+  };
+  const auto go_back = [&](Snapshot& view) {
+    for (const Kept& kept : std::views::reverse(kept_)) {
+      const auto earlier = std::ranges::find(kept.taken->views, view.partition, &Snapshot::partition);
+      if (kept.taken->table != terms.table || earlier == kept.taken->views.end() || !is_wanted(*earlier) ||
+          !has_dimensions(terms.level.dimensions, {&*earlier, 1}))
+        continue;
+      view = *earlier;
+      return true;
+    }
+    return false;
+  };
+  return std::ranges::all_of(views, [&](Snapshot& view) { return is_wanted(view) || go_back(view); });
+}
+
+}  // namespace millrace::window
