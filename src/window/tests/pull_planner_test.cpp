@@ -36,11 +36,25 @@ class Decisions : public testing::Test {
     return rounds;
   }
 
-  std::vector<Edit> answer(const PullPlanner::Round& round, const PanesFound& found) {
-    std::vector<Edit> edits =
-        merger.absorb(round, Pulled{std::vector(round.pull.sets.size(), found)}, moment());
+  // From one partition, whose log has reached `index`.
+  std::vector<Edit> answer(const PullPlanner::Round& round, PanesFound found = {}, uint64_t index = 1) {
+    found.open.partitions = 1;
+    const Pulled pulled{.sets = std::vector(round.pull.sets.size(), found),
+                        .partitions = 1,
+                        .cut = {{0, {.index = index}}}};
+    std::vector<Edit> edits = merger.absorb(round, pulled, moment());
     merger.end(round, moment());
     return edits;
+  }
+
+  // A live set that has had its first refresh, and has read 10 s ahead of the seal.
+  PaneSetId add_with_slice(WindowSpec window, const PanesFound& slice = {}) {
+    const PaneSetId id = add(std::move(window), kStart);
+    answer(step().at(Lane::kRevisions));
+    clock.marks.read_mark = kStart + 10s;
+    clock.event_time = kStart + 11s;
+    answer(step().at(Lane::kSlices), slice, 5);
+    return id;
   }
 
   Instant now = Instant() + 1h;
@@ -55,6 +69,7 @@ TEST_F(Decisions, OneRoundSealsAllLiveSetsAndWaitsForNeitherARefreshNorABacklog)
   const auto first = step();
   EXPECT_TRUE(first.contains(Lane::kRevisions) && first.contains(Lane::kBacklog));
   clock.marks.watermark = kStart + 12s;
+  now += 200ms;
   const auto rounds = step();
   ASSERT_EQ(rounds.size(), 1);
   const Pull& pull = rounds.at(Lane::kFinals).pull;
@@ -68,39 +83,125 @@ TEST_F(Decisions, OneRoundSealsAllLiveSetsAndWaitsForNeitherARefreshNorABacklog)
   EXPECT_THAT(step(), IsEmpty());
 }
 
-TEST_F(Decisions, ARefreshLeavesTheRangeUnderSealToTheSeal) {
-  add({10s, 10s}, kStart);
-  answer(step().at(Lane::kRevisions), {.panes = {pane(0s, 10s)}, .receipts = {{0, 7, 1}}});
-  now += 20s;
-  const PullPlanner::Round refresh = step().at(Lane::kRevisions);
-  clock.marks.watermark = kStart + 10s;
-  const PullPlanner::Round seal = step().at(Lane::kFinals);
-  EXPECT_EQ(seal.pull.sets[0].receipts.at(0).parts, 1);
-
-  const Edit opened = answer(refresh, {{pane(0s, 10s), pane(10s, 20s)}, 1, {{0, 7, 3}}}).at(0);
-  ASSERT_EQ(opened.added.size(), 1);
-  EXPECT_EQ(opened.added[0].range.begin, kStart + 10s);
-  const Edit sealed = answer(seal, {{pane(0s, 10s)}, 1}).at(0);
-  EXPECT_EQ(sealed.dropped_from, kEndOfTime);
-  EXPECT_EQ(sealed.sealed.end, kStart + 10s);
-}
-
-TEST_F(Decisions, AnAnswerThatHonoursNoReceiptReplacesTheOpenPanesAndVoidsARefreshUnderWay) {
-  add({10s, 10s}, kStart);
-  answer(step().at(Lane::kRevisions), {.panes = {pane(0s, 10s)}, .receipts = {{0, 7, 1}}});
-  now += 20s;
+TEST_F(Decisions, ASealOfTimeThatHasBeenReadAsksOnlyForDeltasAndWaitsForNoSlice) {
+  add_with_slice({10s, 10s});
+  clock.marks.read_mark = kStart + 15s;
   clock.marks.watermark = kStart + 10s;
   const auto rounds = step();
-  EXPECT_EQ(answer(rounds.at(Lane::kFinals), {{pane(0s, 10s)}}).at(0).dropped_from, kStart);
-  EXPECT_THAT(answer(rounds.at(Lane::kRevisions), {{pane(10s, 20s)}, 1, {{0, 7, 2}}}), IsEmpty());
+  EXPECT_EQ(rounds.at(Lane::kSlices).pull.sets.at(0).open->slice, (TimeRange{kStart + 10s, kStart + 15s}));
+  const Pull& seal = rounds.at(Lane::kFinals).pull;
+  EXPECT_TRUE(is_empty(seal.sets.at(0).range));
+  EXPECT_EQ(seal.terms.level.sealed_through, kStart + 10s);
+  EXPECT_EQ(seal.sets[0].open->held.at(0).cut.at(0).index, 5);
+
+  // The slice comes first, and keeps its own cut, since that seal has no delta for it.
+  answer(rounds.at(Lane::kSlices), {}, 7);
+  EXPECT_EQ(answer(rounds.at(Lane::kFinals), {}, 9).at(0).sealed.end, kStart + 10s);
+  now += 20s;
+  const PullPlanner::Round refresh = step().at(Lane::kRevisions);
+  EXPECT_EQ(refresh.pull.sets.at(0).open->held.at(0).cut.at(0).index, 7);
+  const OpenPanes current = answer(refresh, {}, 11).at(0).open.current;
+  EXPECT_EQ(current.range, (TimeRange{kStart + 10s, kStart + 15s}));
+  EXPECT_EQ(current.cut.at(0).index, 11);
 }
 
-TEST_F(Decisions, ASetWhoseFinalsLagIsRefreshedOnlyForAReader) {
+TEST_F(Decisions, ASealWaitsForTheSliceThatHasItsTime) {
+  add_with_slice({1s, 1s});
+  clock.marks.read_mark = kStart + 15s;
+  clock.marks.watermark = kStart + 11s;
+  const auto rounds = step();
+  EXPECT_EQ(answer(rounds.at(Lane::kFinals)).at(0).sealed.end, kStart + 10s);
+  EXPECT_THAT(step(), IsEmpty());
+  answer(rounds.at(Lane::kSlices));
+  EXPECT_EQ(step().at(Lane::kFinals).pull.sets.at(0).range, (TimeRange{kStart + 11s, kStart + 11s}));
+}
+
+TEST_F(Decisions, OpenPanesThatNoDeltaCanMendAreDroppedAndReadAgainAndSealedOnesStay) {
+  add_with_slice({1h, 1h});
+  clock.marks.read_mark = kStart + 20s;
+  answer(step().at(Lane::kSlices));
+  clock.marks.read_mark = kStart + 25s;
+  clock.marks.watermark = kStart + 20s;
+  const auto rounds = step();
+  const PanesFound found{.changes = {.deltas = {pane(0s, 10s), pane(10s, 20s)}},
+                         .open = {.unknown_from = kStart + 13s}};
+  const Edit edit = answer(rounds.at(Lane::kFinals), found).at(0);
+  EXPECT_EQ(edit.sealed.end, kStart + 10s);
+  EXPECT_EQ(edit.dropped, (TimeRange{.begin = kStart + 10s}));
+  EXPECT_EQ(edit.deltas.size(), 1);
+  EXPECT_TRUE(edit.status.changes.stale.empty());
+  EXPECT_THAT(answer(rounds.at(Lane::kSlices), {.panes = {pane(20s, 25s)}}), IsEmpty());
+  EXPECT_EQ(step().at(Lane::kFinals).pull.sets.at(0).range, (TimeRange{kStart + 10s, kStart + 20s}));
+}
+
+TEST_F(Decisions, AFinalTakesTheUpdateOverFromASlowRefreshWhoseDeltasThenDoNotCount) {
+  merger.set_demand(add_with_slice({10s, 10s}), {.revise_at = now});
+  const PullPlanner::Round refresh = step().at(Lane::kRevisions);
+  clock.marks.watermark = kStart + 10s;
+  EXPECT_THAT(step(), IsEmpty());
+  now += 200ms;
+  const PullPlanner::Round seal = step().at(Lane::kFinals);
+  const PanesFound found{.changes = {.deltas = {pane(0s, 10s)}}, .open = {.tail = {pane(10s, 20s)}}};
+  const Edit revised = answer(refresh, found).at(0);
+  EXPECT_THAT(revised.deltas, IsEmpty());
+  EXPECT_EQ(revised.added.size(), 1);
+  EXPECT_EQ(answer(seal, {.changes = found.changes}).at(0).deltas.size(), 1);
+}
+
+TEST_F(Decisions, ATailGrowsUntilItIsRefusedOrASliceEndsInsideItsPanes) {
+  merger.set_demand(add_with_slice({1min, 1min}), {.revise_at = now});
+  const auto refresh = [&] { return step().at(Lane::kRevisions); };
+  EXPECT_EQ(answer(refresh(), {}, 8).at(0).dropped, (TimeRange{.begin = kStart + 10s}));
+  const PullPlanner::Round more = refresh();
+  EXPECT_EQ(more.pull.sets.at(0).open->tail->after.at(0).index, 8);
+  EXPECT_TRUE(is_empty(answer(more).at(0).dropped));
+
+  const PullPlanner::Round overtaken = refresh();
+  clock.marks.read_mark = kStart + 15s;
+  EXPECT_EQ(answer(step().at(Lane::kSlices)).at(0).dropped, (TimeRange{.begin = kStart + 10s}));
+  EXPECT_THAT(answer(overtaken, {.open = {.tail = {pane(10s, 1min)}}}).at(0).added, IsEmpty());
+
+  answer(refresh());
+  EXPECT_FALSE(answer(refresh(), {.open = {.is_tail_refused = true}}).at(0).revision);
+  EXPECT_THAT(refresh().pull.sets.at(0).open->tail->after, IsEmpty());
+}
+
+TEST_F(Decisions, ABusyTableIsRevisedFromItsSlicesAloneForAsLongAsTheyKeepComing) {
+  const PanesFound busy{.panes = {{{kStart, kStart + 10s}, 1'000'000}}};
+  const PaneSetId set = add_with_slice({1min, 10s}, busy);
+  const Instant due = now += 4s;
+  merger.set_demand(set, {.revise_at = due});
+  EXPECT_THAT(step(), IsEmpty());
+  now += 1s;
+  clock.marks.read_mark = kStart + 15s;
+  answer(step().at(Lane::kSlices), busy);
+  const PullPlanner::Round refresh = step().at(Lane::kRevisions);
+  EXPECT_FALSE(refresh.pull.sets.at(0).open->tail);
+  EXPECT_EQ(answer(refresh).at(0).revision->due_at, due);
+
+  merger.set_demand(set, {.revise_at = now += 10s});
+  EXPECT_TRUE(step().at(Lane::kRevisions).pull.sets.at(0).open->tail);
+}
+
+TEST_F(Decisions, LeadersOfTheLastReleaseGiveNoRevisionsAndReadersDoNotWaitForThem) {
   const PaneSetId set = add({10s, 10s}, kStart);
-  clock.marks.watermark = kStart + 40s;
-  EXPECT_FALSE(step().contains(Lane::kRevisions));
+  merger.set_demand(set, {.revise_at = now});
+  const Pulled pulled{.sets = std::vector<PanesFound>(1), .partitions = 1};
+  EXPECT_FALSE(merger.absorb(step().at(Lane::kRevisions), pulled, moment()).at(0).revision);
+  EXPECT_TRUE(merger.is_crowded(set, now));
+}
+
+TEST_F(Decisions, ASetWhoseFinalsLagHasItsTailReadOnlyForAReader) {
+  const PaneSetId set = add({10s, 10s}, kStart);
+  answer(step().at(Lane::kRevisions));
+  merger.set_demand(set, {.revise_at = now});
+  clock.marks.watermark = kStart + 10s;
+  const PullPlanner::Round seal = step().at(Lane::kFinals);
+  clock.marks.watermark = kStart + 50s;
+  merger.absorb(seal, Pulled{std::vector<PanesFound>(1)}, moment());
+  EXPECT_THAT(step(), IsEmpty());
   merger.ask_for_refresh(set, merger.last_round());
-  EXPECT_TRUE(step().contains(Lane::kRevisions));
+  EXPECT_TRUE(step().at(Lane::kRevisions).pull.sets.at(0).open->tail);
 }
 
 TEST_F(Decisions, ItLeapsOnlyOverWindowsThatNobodyWaitsFor) {
@@ -149,59 +250,71 @@ PanesFound with_changes(uint64_t count, std::vector<PackedPane> deltas, TimeRang
 
 TEST_F(Decisions, ARestatementPullsOnlyTheChangesAfterThoseHeld) {
   add({1min, 10s}, kStart);
-  answer(step().at(Lane::kRevisions), {.panes = {pane(0s, 10s)}, .receipts = {{0, 7, 1}}});
+  answer(step().at(Lane::kRevisions));
   clock.marks.restatements = {.issued = 1, .done = 1};
   const PullPlanner::Round first = step().at(Lane::kFinals);
   EXPECT_TRUE(is_empty(first.pull.sets.at(0).range));
   const Edit edit = answer(first, with_changes(3, {pane(-20s, -10s)})).at(0);
   EXPECT_EQ(edit.deltas.size(), 1);
-  EXPECT_EQ(edit.dropped_from, kEndOfTime);
+  EXPECT_TRUE(is_empty(edit.dropped));
   EXPECT_EQ(edit.status.changes.restated, 1);
   EXPECT_THAT(step(), IsEmpty());
 
   clock.marks.watermark = kStart + 10s;
   const Pull::Set next = step().at(Lane::kFinals).pull.sets.at(0);
   EXPECT_EQ(next.held.positions.at(0).count, 3);
-  EXPECT_EQ(next.receipts.size(), 1);
 }
 
-TEST_F(Decisions, OpenPanesAgreeByTheirCorrectionsWhicheverCacheEntriesHadThem) {
-  add({1min, 10s}, kStart);
-  const auto digest_of = [&](std::vector<Receipt> receipts) {
-    now += 20s;
-    return answer(step().at(Lane::kRevisions), {.receipts = std::move(receipts)}).at(0).open_series;
+TEST(OpenVersions, DifferUnlessThePanesHaveTheSameCorrectionsAtEveryTime) {
+  const auto version_of = [](Duration seam, uint64_t earlier, uint64_t later, uint64_t joined_later = 0) {
+    const OpenStatus status{.versions = {{{.end = kStart + seam}, {earlier, 0, false}},
+                                         {{.begin = kStart + seam}, {later, joined_later, false}}}};
+    return status.version_of({kStart, kStart + 1min});
   };
-  const uint64_t from_two_entries = digest_of({{0, 7, 1, {}, 40}, {1, 8, 1, {}, 2}});
-  EXPECT_EQ(digest_of({{0, 9, 1, {}, 42}}), from_two_entries);
-  EXPECT_NE(digest_of({{0, 9, 1, {}, 43}}), from_two_entries);
+  EXPECT_EQ(version_of(10s, 1, 1), version_of(20s, 1, 1));
+  EXPECT_EQ(version_of(10s, 1, 2), version_of(10s, 1, 2));
+  EXPECT_NE(version_of(10s, 1, 2), version_of(20s, 1, 2));
+  EXPECT_NE(version_of(10s, 1, 2), version_of(10s, 2, 2));
+  EXPECT_FALSE(version_of(10s, 1, 2).is_torn);
+  EXPECT_TRUE(version_of(10s, 1, 1, 3).is_torn);
+  EXPECT_FALSE(version_of(1min, 1, 1, 3).is_torn);
 }
 
 TEST_F(Decisions, ARevisionClaimsAnErasureOnlyOnceTheSealedPanesHaveIt) {
   merger.set_demand(add({1min, 10s}, kStart), {.revise_at = now + 1h});
   clock.marks.restatements = {.issued = 1, .done = 1, .last_erasure = 1};
-  const auto rounds = step();
-  EXPECT_EQ(answer(rounds.at(Lane::kRevisions), {}).at(0).last_erasure, 0);
-  TimeRanges marked;
-  marked.add(TimeRange{kStart - 10s, kStart});
-  answer(rounds.at(Lane::kFinals), with_changes(1, {}, marked));
-  now += 1s;
-  const auto rereading = step();
-  EXPECT_FALSE(rereading.contains(Lane::kRevisions));
-  answer(rereading.at(Lane::kBacklog), with_changes(1, {}));
-  EXPECT_EQ(answer(step().at(Lane::kRevisions), {}).at(0).last_erasure, 1);
+  answer(step().at(Lane::kFinals), with_changes(1, {}, {{{kStart - 10s, kStart}}}));
+  const PullPlanner::Round rereading = step().at(Lane::kBacklog);
+  EXPECT_THAT(step(), IsEmpty());
+  answer(rereading, with_changes(1, {}));
+  EXPECT_EQ(answer(step().at(Lane::kRevisions), with_changes(1, {})).at(0).revision->last_erasure, 1);
 }
 
-TEST_F(Decisions, ARevisionClaimsNoErasureWhileOlderOpenPanesAreBeingSealed) {
-  merger.set_demand(add({1min, 10s}, kStart), {.revise_at = now + 1h});
+TEST_F(Decisions, ARevisionClaimsNoErasureWhileItHasASliceFromBeforeThat) {
+  merger.set_demand(add_with_slice({1min, 10s}), {.revise_at = now + 1h});
+  clock.marks.read_mark = kStart + 15s;
+  const PullPlanner::Round slice = step().at(Lane::kSlices);
   clock.marks.restatements = {.issued = 1, .done = 1, .last_erasure = 1};
-  const auto rounds = step();
-  answer(rounds.at(Lane::kFinals), {});
+  answer(step().at(Lane::kFinals));
+  answer(slice);
+  const PullPlanner::Round refresh = step().at(Lane::kRevisions);
   clock.marks.watermark = kStart + 10s;
+  now += 200ms;
   const PullPlanner::Round seal = step().at(Lane::kFinals);
-  EXPECT_EQ(answer(rounds.at(Lane::kRevisions), {}).at(0).last_erasure, 0);
-  answer(seal, {});
-  now += 1s;
-  EXPECT_EQ(answer(step().at(Lane::kRevisions), {}).at(0).last_erasure, 1);
+  EXPECT_EQ(answer(refresh).at(0).revision->last_erasure, 0);
+  answer(seal);
+  EXPECT_EQ(answer(step().at(Lane::kRevisions)).at(0).revision->last_erasure, 1);
+}
+
+TEST_F(Decisions, ErasuresThatKeepComingBringFewRevisions) {
+  merger.set_demand(add({1min, 10s}, kStart), {.revise_at = now + 1h});
+  int revisions = 0;
+  for (uint32_t number = 1; number <= 10; ++number, now += 2s) {
+    clock.marks.restatements = {.issued = number, .done = number, .last_erasure = number};
+    answer(step().at(Lane::kFinals));
+    for (const auto& [lane, round] : step()) revisions += answer(round).at(0).revision ? 1 : 0;
+  }
+  EXPECT_EQ(revisions, 3);
 }
 
 TEST_F(Decisions, ManySetsTakeInRestatementsTogetherUnlessAReaderWaits) {
@@ -249,7 +362,8 @@ TEST_F(Decisions, ALoadOfHistoryThatGoesOnDoesNotHoldUpFinalsForGood) {
 
 TEST_F(Decisions, PanesThatCountAnExpiredRecordGoEvenIfNothingElseHappens) {
   add({1min, 10s}, kStart);
-  EXPECT_FALSE(step().contains(Lane::kFinals));
+  answer(step().at(Lane::kRevisions));
+  EXPECT_THAT(step(), IsEmpty());
   clock.marks.cutoff = kStart - 25min + 1s;
   const Edit edit = answer(step().at(Lane::kFinals), {}).at(0);
   EXPECT_EQ(edit.sealed, (TimeRange{kStart - 25min + 10s, kStart}));
