@@ -54,7 +54,8 @@ bool PaneSnapshot::mixes_dimensions(TimeRange window) const {
 }
 
 PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had) const {
-  PaneCopy copy{{{copied_from, sealed.end}, changes, thinned_before, {}, open.current}};
+  PaneCopy copy{{{copied_from, sealed.end}, changes, thinned_before}};
+  if (!is_empty(open.current.range)) copy.open = open.current;
   std::vector<SharedPane> lacking;
   for (const SharedPane& pane : panes->within({copied_from, open.current.range.end})) {
     copy.ids.push_back(pane->id);

@@ -180,9 +180,7 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
   if (progress.changes.last > progress.changes.restated) progress.moved.add(range);
   progress.stretches = Stretches(*progress.set);
   progress.updating = progress.reading = {};
-  const bool has_open = sealed.state.open.range.begin == range.end;
-  progress.open = OpenTime(has_open ? std::move(sealed.state.open) : OpenPanes{{range.end, range.end}});
-  std::erase_if(sealed.panes, [&](const PackedPane& pane) { return pane.range.begin >= progress.open.end(); });
+  progress.open = OpenTime(std::move(sealed.open).value_or(OpenPanes{{range.end, range.end}}));
   return progress.finish({.set = progress.set->id,
                           .kind = Edit::Kind::kStart,
                           .sealed = range,

@@ -42,6 +42,13 @@ bool SealedPanes::drop_expired(Timestamp cutoff) {
   return true;
 }
 
+SealedPanes SealedPanes::without_open() const {
+  SealedPanes sealed = *this;
+  sealed.open_.reset();
+  std::erase_if(sealed.panes_, [&](const PackedPane& pane) { return pane.range.begin >= state_.range.end; });
+  return sealed;
+}
+
 PanesHad SealedPanes::had() const {
   PanesHad had{reach()};
   std::ranges::merge(panes_ | std::views::transform(&PackedPane::id),
@@ -52,7 +59,7 @@ PanesHad SealedPanes::had() const {
 size_t SealedPanes::memory_bytes() const { return bytes_of(panes_) + bytes_of(arriving_); }
 
 PaneCopy SealedPanes::copy_without(std::span<const PaneId> had, size_t bytes_max) const {
-  PaneCopy copy{state_};
+  PaneCopy copy{.state = state_, .open = open_};
   copy.ids.reserve(panes_.size());
   for (size_t bytes = 0; const PackedPane& pane : panes_) {
     copy.ids.push_back(pane.id);
@@ -84,6 +91,7 @@ void SealedPanes::absorb(PaneCopy copy) {
   std::ranges::move(std::exchange(arriving_, {}), std::back_inserter(panes_));
   std::ranges::sort(panes_, by_id);
   state_ = is_whole ? std::move(copy.state) : SealedState();
+  open_ = is_whole ? std::move(copy.open) : std::nullopt;
   if (!is_whole) arriving_.swap(panes_);
 }
 

@@ -25,23 +25,17 @@ struct Reach {
   Timestamp through = kBeginningOfTime;
   Timestamp thinned_before = kBeginningOfTime;
   uint32_t purged = 0;
-  Since<8> since_8;
-  Timestamp read_through = kBeginningOfTime;
 
   auto operator<=>(const Reach&) const = default;
 };
 
 // What is true of all the panes together.
 struct SealedState {
-  Reach reach() const {
-    return {changes.restated, range.end, thinned_before, changes.purged, {}, is_empty(open.range) ? kBeginningOfTime : open.range.end};
-  }
+  Reach reach() const { return {changes.restated, range.end, thinned_before, changes.purged}; }
 
   TimeRange range{kBeginningOfTime, kBeginningOfTime};  // They are all that lie here.
   ChangesHeld changes;
   Timestamp thinned_before = kBeginningOfTime;  // They serve no window that ends before this.
-  Since<8> since_8;
-  OpenPanes open{{kEndOfTime, kEndOfTime}};  // Those that follow `range`, and stand at the same cut.
 };
 
 // Sealed panes, as one replica gives them to another.
@@ -51,6 +45,8 @@ struct PaneCopy {
   SealedState state;
   std::vector<PaneId> ids;        // Of all its panes, in order.
   std::vector<PackedPane> panes;  // Those that the taker lacks, or the first of them.
+  Since<8> since_8;
+  std::optional<OpenPanes> open;  // If some of the panes follow the sealed ones.
 };
 
 // What a replica has, as it tells one that it copies from.
@@ -82,12 +78,15 @@ class SealedPanes {
   PaneCopy copy_without(std::span<const PaneId> had, size_t bytes_max = SIZE_MAX) const;
   // Its state and its panes change only once it has all of the copy's.
   void absorb(PaneCopy copy);
+  // For the disk. No delta could reach open panes by the time that they are loaded.
+  SealedPanes without_open() const;
   // See unexpired_from(). False if there was nothing to drop.
   bool drop_expired(Timestamp cutoff);
 
  private:
   SharedPaneSet set_;
   SealedState state_;
+  std::optional<OpenPanes> open_;
   std::vector<PackedPane> panes_;
   std::vector<PackedPane> arriving_;  // By id.
 };

@@ -436,8 +436,7 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   // Followers would not ask for a copy that reaches no further.
   const bool is_worth_copying = kind != Edit::Kind::kUpdate || edit.purges || !edit.read_again.empty() ||
                                 edit.status.changes.restated != set.holding.changes.restated ||
-                                edit.sealed.begin > set.holding.copied_from ||
-                                edit.open.current.range != set.holding.open.current.range;
+                                edit.sealed.begin > set.holding.copied_from;
   const Timestamp sealed_through = set.holding.sealed.end;
   const Timestamp final_before = set.holding.final_through;
   if (kind == Edit::Kind::kStart) {

@@ -367,7 +367,7 @@ Task<Duration> ShardReplica::save_if_due() {
   if (pause == Duration()) co_return pause;
   std::vector<SealedPanes> sets;
   for (const auto& [id, set] : sets_) {
-    if (PaneFiles::suits(set->sealed_set)) sets.push_back(set->sealed_set);
+    if (PaneFiles::suits(set->sealed_set)) sets.push_back(set->sealed_set.without_open());
   }
   for (const SealedPanes& set : sets)
     files_purged_ = std::min(files_purged_, set.panes().empty() ? UINT32_MAX : set.reach().purged);
