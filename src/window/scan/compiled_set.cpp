@@ -10,6 +10,8 @@ using expr::Expr, expr::Formula, expr::State;
 
 // Finer panes would cut the buckets of all other sets as finely.
 constexpr Duration kSharedGrainMin = 1s;
+// Bases, deltas and tails differ in size, and so in the columns that their records are sorted by.
+constexpr size_t kRulesKept = 6;
 
 void add_once(std::vector<Formula>& all, const Formula& formula) {
   if (std::ranges::find(all, formula) == all.end()) all.push_back(formula);
@@ -94,12 +96,15 @@ CompiledPaneSet::CompiledPaneSet(PaneSetDef def_in, Shard only_in)
 std::shared_ptr<const CompiledPaneSet::Rules> CompiledPaneSet::class_rules(
     const std::vector<bool>& is_known) const {
   const std::scoped_lock lock(mutex_);
-  if (rules_are_for_ != is_known) {
+  const auto known = std::ranges::find(rules_, is_known, &decltype(rules_)::value_type::first);
+  if (known != rules_.end()) {
+    std::rotate(rules_.begin(), known, known + 1);
+  } else {
     std::optional<ClassRules> made = ClassRules::of(def.classes, is_known);
-    rules_ = made ? std::make_shared<Rules>(std::move(*made)) : nullptr;
-    rules_are_for_ = is_known;
+    if (rules_.size() == kRulesKept) rules_.pop_back();
+    rules_.emplace(rules_.begin(), is_known, made ? std::make_shared<Rules>(std::move(*made)) : nullptr);
   }
-  return rules_;
+  return rules_.front().second;
 }
 
 }  // namespace millrace::window

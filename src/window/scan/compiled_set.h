@@ -42,7 +42,7 @@ class CompiledPaneSet {
 
   explicit CompiledPaneSet(PaneSetDef def, Shard only = {});
 
-  // As ClassRules::of(), but it remembers the last.
+  // As ClassRules::of(), but it remembers the last few.
   std::shared_ptr<const Rules> class_rules(const std::vector<bool>& is_known) const;
 
   NumberedAttributes attributes;
@@ -72,8 +72,7 @@ class CompiledPaneSet {
 
  private:
   mutable std::mutex mutex_;
-  mutable std::optional<std::vector<bool>> rules_are_for_;
-  mutable std::shared_ptr<const Rules> rules_;
+  mutable std::vector<std::pair<std::vector<bool>, std::shared_ptr<const Rules>>> rules_;  // Newest first.
 };
 
 using SharedCompiledPaneSet = std::shared_ptr<const CompiledPaneSet>;

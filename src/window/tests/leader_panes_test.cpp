@@ -1,7 +1,9 @@
-// A leader's panes, as mergers that go at different paces get them.
+// A leader's bases, deltas and tails, as mergers that go at different paces get them.
+#include <sstream>
+
+#include "lsm/rows/keys.h"
 #include "partition/clock/client.h"
 #include "partition/host/hosted_table.h"
-#include "window/panes/sweep.h"
 #include "window/sharing/sharing.h"
 #include "window/tests/cluster.h"
 
@@ -11,86 +13,64 @@ namespace {
 using Purpose = PullTerms::Purpose;
 
 constexpr Timestamp kBegin = sim::World::kStart - 2h;
-constexpr Duration kOpenSpan = 1min;
+constexpr Duration kPane = 5s;
+constexpr Duration kLateness = 30s;
+
+// By the pane's start and the district: the count of records, and the sum of their loads.
+using Totals = std::map<std::pair<Timestamp, int32_t>, std::pair<int64_t, int64_t>>;
+
+void drop_within(TimeRange time, Totals& totals) {
+  std::erase_if(totals, [&](const auto& cell) { return time.contains(cell.first.first); });
+}
 
 class LeaderPanes : public ClusterTest {
  protected:
-  // What a merger has of one leader.
-  struct OpenPanes {
-    std::vector<PackedPane> panes;
-    std::vector<Receipt> receipts;
+  // One shard of it.
+  struct Merger {
+    Timestamp read_through() const { return open.empty() ? sealed_through : open.back().range.end; }
+
+    Shard shard;
+    Timestamp sealed_through = kBegin;
+    ChangePositions positions;
+    std::vector<OpenPanes> open;
+    Totals totals;
+    Cut tail_at;
+    Totals tail;
   };
 
-  struct Merger {
-    Timestamp sealed_through = kBegin;
-    std::map<Address, OpenPanes> open;
+  struct Found : PanesFound {
+    Cut cut;
   };
 
   void form_with_set(size_t count = 3, uint64_t seed = 1) {
-    form(count, seed);
-    view = compile(std::make_shared<catalog::ViewDef>(model.def("v", table->id)), *table);
-    set = unshared(view);
+    form(count, seed, {.lateness = kLateness, .allowed_lateness = std::nullopt});
+    // Only a table with a view has a read mark. This one has no panes, so no real merger pulls.
+    const expr::Expr varies = expr::call("<=", {col("window_start"), col("ts")});
+    create({.window = {1h, 1h}, .terms = {{varies, [](auto&&...) { return true; }}}});
+    using enum expr::State::Kind;
+    set = std::make_shared<PaneSet>(PaneSetDef{.table = table->id,
+                                               .windows = {{kPane, kPane}},
+                                               .keys = {col("district")},
+                                               .states = {{kCount}, {kSum, {col("load")}}}});
   }
 
-  void write_within(TimeRange time, size_t count) {
+  std::vector<Record> some_within(TimeRange time, size_t count) {
     std::vector<Record> some;
     while (some.size() < count) {
       const Timestamp at = time.begin + world->random().between(0s, time.end - time.begin - 1us);
       some.emplace_back(random_record(world->random(), at)).meter = ++meters;
     }
-    write(some, {});
+    return some;
   }
 
-  void move_seal_to(Timestamp time) { world->run(partition::seal(*router, table->id, sealed = time)); }
+  void write_within(TimeRange time, size_t count) { write(some_within(time, count), {}); }
 
-  PullPanes request_for(TimeRange range, Shard shard = {}) const {
-    const bool is_seal = range.end != kEndOfTime;
-    return {{table->id,
-             is_seal ? Purpose::kSeal : Purpose::kRefresh,
-             shard,
-             {.sealed_through = is_seal ? range.end : kBeginningOfTime}},
-            table->partition_ids(),
-            {{set->id, set->encoded, range}}};
-  }
-
-  PanesFound ask(const Address& node, PullPanes request, std::vector<Receipt> receipts = {}) {
-    request.sets[0].receipts = std::move(receipts);
-    const PullPanes::Reply reply = or_throw(world->run(router->rpc().call(node, request, 1min)));
-    return reply.sets.empty() ? PanesFound() : reply.sets[0];
-  }
-
-  void ask_all(const PullPanes& request) {
-    for (const Node& node : nodes) ask(node.machine->address(), request);
-  }
-
-  // Checks that the merger then has just the records of `range`.
-  void pull(Merger& merger, TimeRange range) {
-    PaneStore store(set);
-    for (const Node& node : nodes) {
-      const Address& address = node.machine->address();
-      OpenPanes& open = merger.open[address];
-      PanesFound found = ask(address, request_for(range), open.receipts);
-      if (found.receipts_honoured < open.receipts.size()) {
-        open = {};
-        if (found.receipts_honoured > 0) found = ask(address, request_for(range));
-      }
-      std::ranges::move(found.panes, std::back_inserter(open.panes));
-      if (range.end == kEndOfTime) open.receipts = found.receipts;
-      store.add(open.panes);
-      if (range.end != kEndOfTime)
-        std::erase_if(open.panes, [&](const PackedPane& pane) { return pane.range.begin < range.end; });
-    }
-    const TimeRange ends{range.begin + 1us, std::min(range.end, sealed + 2 * kOpenSpan) + 1us};
-    std::map<Timestamp, Lines> found;
-    Sweeper sweeper(*set, window::bind(view, *set));
-    for (const WindowResult& result : sweeper.sweep(*store.snapshot(), {ends, false, 1000}).results)
-      found[result.window.end] = lines_of(result.rows);
-    EXPECT_TRUE(found == model.results(records, ends));
-  }
-
-  void refresh(Merger& merger) { pull(merger, {.begin = merger.sealed_through}); }
-  void seal(Merger& merger, Timestamp end) {
-    if (end > merger.sealed_through) pull(merger, {std::exchange(merger.sealed_through, end), end});
+  // The read mark follows, as far ahead as the lateness.
+  void move_seal_to(Timestamp time) {
+    write(some_within({time + kLateness + 2s, time + kLateness + 3s}, 20), time);
+    world->run_for(1500ms);
+    marks = world->run(partition::read_clock(*router, table->id)).marks;
+    ASSERT_EQ(marks.seal(), time);
   }
 
   void correct_one_within(TimeRange time) {
@@ -103,144 +83,244 @@ class LeaderPanes : public ClusterTest {
     edit(record - records.begin(), world->random().below(3) > 0 ? std::optional(other) : std::nullopt);
   }
 
-  // As when memory is short.
-  void flush_before(Timestamp time) {
+  void for_each_store(const std::function<void(partition::Store&)>& visit) {
     for (const Node& node : nodes) {
       for (const auto& [id, replica] : node.partitions->find(table->id)->replicas())
-        const_cast<partition::Store&>(replica->store()).records().flush_before(time);
+        visit(const_cast<partition::Store&>(replica->store()));
     }
-    world->run_for(1500ms);
+  }
+
+  PullPanes request_of(const Merger& merger, PanesWanted wanted) const {
+    wanted.set = set->id;
+    wanted.def = set->encoded;
+    const partition::ReadLevel level{
+        .sealed_through = std::max(merger.sealed_through, wanted.range.end),
+        .read_through = wanted.open && !is_empty(wanted.open->slice) ? wanted.open->slice.end : kBeginningOfTime};
+    return {{table->id, Purpose::kSeal, merger.shard, level}, table->partition_ids(), {std::move(wanted)}};
+  }
+
+  Found ask_all(const PullPanes& request) {
+    Found all;
+    for (const Node& node : nodes) {
+      PullPanes::Reply reply = or_throw(world->run(router->rpc().call(node.machine->address(), request, 1min)));
+      EXPECT_TRUE(reply.is_consistent);
+      if (!reply.sets.empty()) all.add(std::move(reply.sets[0]));
+      all.cut.merge(reply.cut);
+    }
+    return all;
+  }
+
+  void add(std::span<const PackedPane> panes, Totals& totals, int sign = 1) const {
+    for (const PackedPane& pane : panes) {
+      if (pane.cell_count == 0) continue;
+      std::vector<expr::Accumulator> states(set->def.states.begin(), set->def.states.end());
+      const Batch keys = unpack_cells(pane, states);
+      const Lines sums = lines_of({{keys.columns[0], states[0].finish(), states[1].finish()}, keys.rows});
+      for (const std::string& line : sums) {
+        std::istringstream fields(line);
+        std::array<std::string, 3> values;
+        for (std::string& value : values) std::getline(fields, value, '|');
+        auto& [count, load] = totals[{floor_to(pane.range.begin, kPane), std::stoi(values[0])}];
+        count += sign * std::stoll(values[1]);
+        load += values[2].empty() ? 0 : sign * std::stoll(values[2]);
+      }
+    }
+    std::erase_if(totals, [](const auto& cell) { return cell.second == std::pair<int64_t, int64_t>(); });
+  }
+
+  void read_slice(Merger& merger, Timestamp end) {
+    const TimeRange slice{merger.read_through(), end};
+    if (is_empty(slice)) return;
+    const TimeRange none{merger.sealed_through, merger.sealed_through};
+    const Found found = ask_all(request_of(merger, {.range = none, .held = {none}, .open = {{.slice = slice}}}));
+    EXPECT_THAT(found.changes.removed, testing::IsEmpty());
+    add(found.panes, merger.totals);
+    merger.open.push_back({slice, found.cut});
+    merger.tail_at.clear();
+  }
+
+  // Brings all its panes to one cut, seals them through `end`, and reads what they lack of that time.
+  void follow(Merger& merger, Timestamp end, bool with_tail = false, TimeRanges stale = {}) {
+    end = std::max(end, merger.sealed_through);
+    const TimeRange base{std::min(merger.read_through(), end), end};
+    const Timestamp through = std::max(merger.read_through(), end);
+    if (!is_empty(base)) merger.tail_at.clear();
+    if (merger.tail_at.empty()) merger.tail.clear();
+    PullPanes request = request_of(merger, {.range = base,
+                                            .held = {{kBegin, merger.sealed_through}, merger.positions, stale},
+                                            .open = {{.held = merger.open}}});
+    if (with_tail) request.sets[0].open->tail = {through, merger.tail_at};
+    const Found found = ask_all(request);
+    ASSERT_FALSE(found.is_too_much);
+    ASSERT_EQ(found.open.partitions, table->partitions.size());
+
+    for (const TimeRange time : stale.list) drop_within(time, merger.totals);
+    add(found.panes, merger.totals);
+    add(found.changes.deltas, merger.totals);
+    add(found.changes.removed, merger.totals, -1);
+    add(found.open.tail, merger.tail);
+    if (with_tail) merger.tail_at = found.open.is_tail_refused ? Cut() : found.cut;
+    merger.positions = found.changes.positions;
+    merger.sealed_through = end;
+    stale = found.changes.marked;
+    const Timestamp known = found.open.unknown_from < through ? floor_to(found.open.unknown_from, kPane) : through;
+    stale.add({known, end});
+    merger.open.clear();
+    if (known > end) merger.open.push_back({{end, known}, found.cut});
+    if (known < through) merger.tail_at.clear();
+    drop_within({.begin = merger.read_through()}, merger.totals);
+    if (!stale.empty()) follow(merger, end, with_tail, stale);
+    if (with_tail && merger.tail_at.empty()) follow(merger, end, true);
+  }
+
+  void expect_all_records(Merger& merger) {
+    follow(merger, merger.sealed_through, true);
+    Totals expected;
+    const Rows shards = shards_of(set->def, lsm::project(batch_of(records), Rows{2}), merger.shard.count);
+    for (size_t i = 0; const Record& record : records) {
+      if (shards[i++] != merger.shard.index) continue;
+      auto& [count, load] = expected[{floor_to(record.time, kPane), record.district}];
+      ++count;
+      load += record.load.value_or(0);
+    }
+    Totals found = merger.totals;
+    found.insert(merger.tail.begin(), merger.tail.end());
+    EXPECT_TRUE(found == expected);
+  }
+
+  static std::vector<Merger> mergers_of(uint32_t count) {
+    std::vector<Merger> mergers;
+    for (uint32_t index = 0; index < count; ++index) mergers.push_back({{index, count}});
+    return mergers;
   }
 
   int64_t scanned() { return metric("window_records_scanned_total"); }
+  int64_t count_before(Timestamp end) const {
+    return std::ranges::count_if(records, [&](const Record& record) { return record.time < end; });
+  }
 
-  const ModelView model{.window = {5s, 5s}, .keys = {"district"}};
-  SharedView view;
   SharedPaneSet set;
-  Timestamp sealed = kBegin;
+  partition::ClockState marks;
   int64_t meters = 0;
 };
 
 class RandomLeaderPanes : public LeaderPanes, public testing::WithParamInterface<int> {};
 
-TEST_P(RandomLeaderPanes, HaveJustTheirRecords) {
+TEST_P(RandomLeaderPanes, AddUpToJustTheirRecords) {
   tuning = lsm::Tuning::tiny();
   form_with_set(3, GetParam());
   sim::Random& random = world->random();
-  const auto panes = [&](uint64_t most) { return 5s * static_cast<int64_t>(random.below(most + 1)); };
-  std::vector<Merger> mergers(1 + GetParam() % 3);
-  write_within({sealed, sealed + kOpenSpan}, 50);
+  const auto panes = [&](uint64_t most) { return kPane * static_cast<int64_t>(random.below(most + 1)); };
+  std::vector<Merger> mergers = mergers_of(1 << GetParam() % 3);
+  write_within({kBegin, kBegin + 1min}, 50);
   move_seal_to(kBegin);
-  for (int step = 0; step < 150 && !HasFailure(); ++step) {
+  for (int step = 0; step < 200 && !HasFailure(); ++step) {
     SCOPED_TRACE(step);
     Merger& merger = mergers[random.below(1 + random.below(mergers.size()))];
-    const Timestamp time = sealed + panes(11);
-    const uint64_t action = random.below(16);
-    if (action < 3) {
-      write_within({time, time + 5s + panes(6)}, 1 + random.below(action == 0 ? 400 : 20));
-    } else if (action < 5) {
-      correct_one_within({.begin = time});
-    } else if (action < 9) {
-      refresh(merger);
-    } else if (action < 11) {
-      seal(merger, sealed - panes(1));
+    const Timestamp time = std::max(kBegin, marks.seal() - 15s + panes(11));
+    const uint64_t action = random.below(24);
+    if (action < 5) {
+      write_within({time, time + kPane + panes(6)}, 1 + random.below(action == 0 ? 400 : 20));
+    } else if (action < 8) {
+      correct_one_within({time, time + 10s});
     } else if (action < 12) {
-      move_seal_to(sealed + 5s + panes(3));
-    } else if (action < 14) {
-      world->run_for(random.between(0s, action == 12 ? 2s : 20s));
+      read_slice(merger, marks.read_mark - panes(2));
+    } else if (action < 15) {
+      follow(merger, marks.seal() - panes(1));
+    } else if (action < 18) {
+      expect_all_records(merger);
+    } else if (action < 20) {
+      move_seal_to(marks.seal() + kPane + panes(2));
+    } else if (action < 22) {
+      world->run_for(random.between(0s, action == 20 ? 2s : 20s));
+    } else if (action < 23) {
+      for_each_store([&](partition::Store& store) { store.records().flush_before(time + 10s); });
+      world->run_for(1500ms);
     } else {
-      write_within({time, time + 5s}, 100);
-      correct_one_within({.begin = sealed});
-      flush_before(time + 10s);
+      for_each_store([&](partition::Store& store) {
+        if (random.chance(0.2)) store.clear_change_logs();
+      });
     }
   }
+  for (Merger& merger : mergers) expect_all_records(merger);
+  EXPECT_GT(metric("window_changes_scanned_total"), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomLeaderPanes, testing::Range(1, 31));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomLeaderPanes, testing::Range(1, 13));
 
-// By how many seconds one merger lags. Zero is the control.
-class LaggingMerger : public LeaderPanes, public testing::WithParamInterface<int> {};
-
-TEST_P(LaggingMerger, HasANewLeaderReadEachRecordOnce) {
+TEST_F(LeaderPanes, AreScannedOnceForAllShardsAndASealReadsOnlyStragglers) {
   form_with_set();
-  const Duration lag = GetParam() * 1s;
-  Merger behind;
-  Merger ahead{kBegin + lag};
-  write_within({kBegin, kBegin + lag + kOpenSpan}, 600);
-  move_seal_to(kBegin + lag);
-  for (int round = 0; round < 12; ++round, world->run_for(1s)) {
-    refresh(ahead);
-    refresh(behind);
-    write_within({sealed + kOpenSpan, sealed + kOpenSpan + 10s}, 100);
-    move_seal_to(sealed + 10s);
-    seal(ahead, sealed);
-    seal(behind, sealed - lag);
-  }
-  refresh(ahead);
-  EXPECT_EQ(scanned(), records.size());
-}
+  std::vector<Merger> mergers = mergers_of(4);
+  write_within({kBegin, kBegin + kLateness}, 300);
+  move_seal_to(kBegin);
+  for (Merger& merger : mergers) read_slice(merger, marks.read_mark);
+  ASSERT_EQ(marks.read_mark, kBegin + 25s);
+  EXPECT_EQ(scanned(), count_before(marks.read_mark));
 
-INSTANTIATE_TEST_SUITE_P(Seconds, LaggingMerger, testing::Values(0, 10, 30));
-
-TEST_F(LeaderPanes, ThatAreSealedWaitForASlowShard) {
-  form_with_set();
-  write_within({kBegin, kBegin + 10s}, 100);
+  const int64_t before = scanned();
+  write_within({kBegin, kBegin + 20s}, 40);
   move_seal_to(kBegin + 10s);
-  ask_all(request_for({kBegin, sealed}, {0, 2}));
-  world->run_for(90s);
-  ask_all(request_for({kBegin, sealed}, {1, 2}));
-  EXPECT_EQ(scanned(), 100);
-  world->run_for(20s);
-  ask_all(request_for({kBegin, sealed}, {1, 2}));
-  EXPECT_EQ(scanned(), 200) << "they go once all have them";
+  for (Merger& merger : mergers) {
+    follow(merger, marks.seal());
+    write_within({kBegin + 1min, kBegin + 2min}, 10);  // The partitions go on meanwhile.
+  }
+  EXPECT_EQ(scanned(), before);
+  EXPECT_EQ(metric("window_changes_scanned_total"), 40);
+  for (Merger& merger : mergers) expect_all_records(merger);
 }
 
-TEST_F(LeaderPanes, StayWhileASlowSealReadsTheRest) {
-  costs = {.cores = 2, .counted = {{"stolen_seconds", 1s}}};
+TEST_F(LeaderPanes, WaitForAShardThatLagsBehindTheSeal) {
   form_with_set();
-  write_within({kBegin, kBegin + 10s}, 10);
-  write_within({kBegin + 10s, kBegin + 20s}, 250);
-  move_seal_to(kBegin + 20s);
-  for (const Node& node : nodes) {
-    ask(node.machine->address(), request_for({kBegin, kBegin + 10s}));
-    node.machine->runtime().metrics()["stolen_seconds"] += 20;
-    ask(node.machine->address(), request_for({kBegin, sealed}));
+  std::vector<Merger> mergers = mergers_of(2);
+  for (Timestamp time = kBegin; time < kBegin + 50s; time += kPane, world->run_for(2s)) {
+    write_within({time, time + kLateness}, 100);
+    move_seal_to(time);
+    read_slice(mergers[0], marks.read_mark);
+    follow(mergers[0], marks.seal());
+    correct_one_within({kBegin, marks.seal()});
   }
-  EXPECT_EQ(scanned(), records.size());
+  const int64_t before = scanned();
+  follow(mergers[1], marks.seal());
+  read_slice(mergers[1], marks.read_mark);
+  EXPECT_EQ(scanned(), before);
+  expect_all_records(mergers[1]);
+
+  world->run_for(12s);
+  const int64_t later = scanned();
+  Merger successor{{1, 2}};
+  follow(successor, marks.seal());
+  EXPECT_EQ(scanned() - later, count_before(marks.seal())) << "they go once all have them";
 }
 
-TEST_F(LeaderPanes, AreSealedAmidRefreshesThatNeverPause) {
-  form_with_set();
-  write_within({kBegin, kBegin + 5min}, 100);
-  move_seal_to(kBegin + 5min);
-  const Address leader = router->leader(*table, 0);
-  ask(leader, request_for({.begin = kBegin}));
-  world->conditions.job_delay_max = 400ms;
-  Timestamp reached = kBegin;
-  const auto keep_writing = [&]() -> Task<> {
-    for (feed::Request request = client->begin(table, "south");;) {
-      std::vector<Record> some(30);
-      for (Record& record : some) record = {++meters, sealed};
-      co_await request.write(batch_of(some), 50s);
-    }
+TEST_F(LeaderPanes, OfDifferentSetsShareAScanIfTheirPullsComeTogether) {
+  form_with_set(1);
+  write_within({kBegin, kBegin + 10s}, 200);
+  move_seal_to(kBegin + 10s);
+  TaskScope pulls;
+  const auto pull = [&](PullPanes request) -> Task<> {
+    or_throw(co_await router->rpc().call(nodes[0].machine->address(), request, 1min));
   };
-  const auto keep_refreshing = [&]() -> Task<> {
-    while (true) std::ignore = co_await router->rpc().call(leader, request_for({.begin = reached}), 1min);
-  };
-  TaskScope others;
-  for (int i = 0; i < 6; ++i, world->run_for(330ms)) {
-    others.spawn(keep_writing());
-    others.spawn(keep_refreshing());
+  for (const char* key : {"meter", "tariff", "district"}) {
+    set = std::make_shared<PaneSet>(PaneSetDef{.table = table->id, .windows = {{kPane, kPane}}, .keys = {col(key)}});
+    const PullPanes request = request_of({}, {.range = {kBegin, kBegin + 10s}});
+    pulls.spawn(pull(request));
   }
-  Duration longest{};
-  for (; reached < sealed; world->run_for(2s)) {
-    const Duration began = world->elapsed();
-    // With the gap, it cannot overtake a scan.
-    ask(leader, request_for({reached + 5s, reached + 10s}));
-    reached += 10s;
-    longest = std::max(longest, world->elapsed() - began);
+  world->run_for(1s);
+  EXPECT_EQ(scanned(), 200);
+}
+
+// Such a merger adds the panes of a refresh to those of its next seal, unless that honours a receipt.
+TEST_F(LeaderPanes, AreRefusedToARefreshOfTheLastRelease) {
+  form_with_set(1);
+  write_within({kBegin, kBegin + 10s}, 20);
+  PullPanes refresh{{table->id, Purpose::kRefresh}, table->partition_ids(), {{set->id, {}, {.begin = kBegin}}}};
+  const Address node = nodes[0].machine->address();
+  for (const PullPanes::Reply& reply : {or_throw(world->run(router->rpc().call(node, refresh, 5s))),
+                                        or_throw(world->run(router->rpc().call(node, GatherPanes{refresh, 1s}, 5s)))}) {
+    EXPECT_EQ(reply.served, table->partition_ids());
+    EXPECT_TRUE(reply.sets.at(0).is_too_much);
   }
-  EXPECT_LT(longest, 4s);
+  EXPECT_EQ(scanned(), 0);
 }
 
 TEST_F(LeaderPanes, AreNotReadAgainBecauseOnePartitionIsSlowToLogItsSeal) {
@@ -248,7 +328,6 @@ TEST_F(LeaderPanes, AreNotReadAgainBecauseOnePartitionIsSlowToLogItsSeal) {
   write_within({kBegin, kBegin + 10s}, 300);
   move_seal_to(kBegin);
   world->run_for(5s);
-  ask_all(request_for({.begin = kBegin}));
   const auto has_unlike_sibling = [&](const partition::Replicas& one) {
     return std::ranges::any_of(table->partitions, [&](const partition::Replicas& other) {
       return other[0] == one[0] && !std::ranges::is_permutation(one, other);
@@ -261,12 +340,11 @@ TEST_F(LeaderPanes, AreNotReadAgainBecauseOnePartitionIsSlowToLogItsSeal) {
   const auto move_seal = [&]() -> Task<> { co_await partition::seal(*router, table->id, kBegin + 10s); };
   TaskScope sealing;
   sealing.spawn(move_seal());
-  const auto pull_now = [&]() -> Task<> {
-    std::ignore = co_await router->rpc().call(slow->front(), request_for({kBegin, kBegin + 10s}), 1min);
-  };
+  const PullPanes request = request_of({}, {.range = {kBegin, kBegin + 10s}});
+  const auto pull_now = [&]() -> Task<> { std::ignore = co_await router->rpc().call(slow->front(), request, 1min); };
   for (int i = 0; i < 100; ++i, world->run_for(50ms)) sealing.spawn(pull_now());
-  EXPECT_FALSE(ask(slow->front(), request_for({kBegin, kBegin + 10s})).panes.empty());
-  EXPECT_EQ(scanned(), records.size());
+  EXPECT_FALSE(ask_all(request).panes.empty());
+  EXPECT_EQ(scanned(), 300);
 }
 
 }  // namespace
