@@ -22,9 +22,6 @@ constexpr double kGatheredWorkMax = 20e6;
 constexpr Duration kSettlingTime = 3 * Load::kMemory;
 constexpr Duration kStayMin = 1min;
 constexpr Duration kReturnDelay = 10min;
-// With views, both leaders read their open records again and then make up a backlog. If that counted as their
-// load, each move would bring on the next.
-constexpr Duration kSettlingTimeOfViews = 3min;
 
 }  // namespace
 
@@ -82,7 +79,7 @@ std::vector<Relocate> Forecast::relieve() {
     if (node.busy_with(0) <= kBusy || node.work < kWorkMin) continue;
     while (node.busy_with(0) > kCalm) {
       std::optional<consensus::GroupId> id = shed_one(address, false);
-      // A merger takes along work that no forecast knows of, and its successor must pull all open panes.
+      // A merger takes along work that no forecast knows of.
       if (!id && node.busy_with(0) > kBusy) id = shed_one(address, true);
       if (!id) break;
       moves[id->table][id->index] = groups_.at(*id).replicas;
@@ -103,7 +100,6 @@ Forecast Loads::forecast(const State& state, Instant now) const {
   const auto is_fresh = [&](Instant heard_at) { return now - heard_at <= 3 * heartbeat_interval(state); };
   Forecast forecast;
   std::set<Address> unsettled;
-  std::set<Address> catching_up;
   for (const auto& [leader, report] : reports_) {
     if (now - report.first >= kReturnDelay) continue;
     for (const auto& [id, bytes_per_second] : report.second.led) {
@@ -121,8 +117,6 @@ Forecast Loads::forecast(const State& state, Instant now) const {
 
       const Duration stayed = moved_at_.contains(id) ? now - moved_at_.at(id) : kReturnDelay;
       if (stayed < kSettlingTime) unsettled.insert(group.replicas.begin(), group.replicas.end());
-      if (stayed < kSettlingTimeOfViews && !table->shards.empty())
-        catching_up.insert(group.replicas.begin(), group.replicas.end());
       const auto history = table->relocations.find(id.index);
       if (leader != group.replicas.front() ||
           (history != table->relocations.end() && !history->second.leaving.empty()))
@@ -142,7 +136,6 @@ Forecast Loads::forecast(const State& state, Instant now) const {
       continue;
     const bool leads_too_much = node.led > std::max(kGatheredWorkMax, 2 * node.followed);
     const double busy = report->second.second.busy_permille / 1e3;
-    if (busy > kBusy && !leads_too_much && catching_up.contains(address)) continue;
     node.only_leads_too_much = leads_too_much && busy <= kBusy;
     node.busy_per_work = std::max(busy, leads_too_much ? 1.1 * kBusy : 0) / node.work;
   }

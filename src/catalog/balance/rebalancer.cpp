@@ -12,6 +12,8 @@ using partition::Replicas;
 
 constexpr Duration kIdleRound = 1s;
 constexpr Duration kBusyRound = 100ms;
+// A node that is this busy holds writes back, so its relief waits for no round.
+constexpr uint32_t kFullPermille = 850;
 // Sizes change though the catalog does not.
 constexpr Duration kWeighEvery = 1min;
 
@@ -59,6 +61,11 @@ Rebalancer::Rebalancer(Rpc& rpc, Service& catalog, Duration replace_after, uint6
 
 void Rebalancer::hear_from(const Address& node) { heard_at_[node] = rpc_.runtime().now(); }
 
+void Rebalancer::hear_load(const Address& node, Load load) {
+  if (load.busy_permille >= kFullPermille) heard_of_full_node_.notify();
+  loads_.hear(node, std::move(load), rpc_.runtime().now());
+}
+
 void Rebalancer::hear_sizes(const GroupBytes& bytes) {
   for (const auto& [group, size] : bytes) bytes_[group] = size;
 }
@@ -101,8 +108,8 @@ std::vector<NodeDef> Rebalancer::nodes_in_touch() const {
 Task<> Rebalancer::run() {
   Instant weigh_at;
   for (bool busy = false;;) {
-    co_await sleep(rpc_.runtime(),
-                   busy ? kBusyRound + 1ms * std::ssize(catalog_.state()->nodes) : kIdleRound);
+    co_await sleep(rpc_.runtime(), kBusyRound + 1ms * std::ssize(catalog_.state()->nodes));
+    if (!busy) co_await heard_of_full_node_.wait_for(kIdleRound - kBusyRound);
     co_await judge_nodes();
     co_await start_moves(loads_.forecast(*catalog_.state(), rpc_.runtime().now()).relieve());
     const auto state = catalog_.state();

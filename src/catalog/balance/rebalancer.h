@@ -17,7 +17,7 @@ class Rebalancer {
 
   void hear_from(const Address& node);
   void hear_sizes(const GroupBytes& bytes);
-  void hear_load(const Address& node, Load load) { loads_.hear(node, std::move(load), rpc_.runtime().now()); }
+  void hear_load(const Address& node, Load load);
   void hear_floors_due(const std::vector<consensus::GroupId>& groups);
   // Whether any replica is moving, or is about to.
   bool has_moves_ahead() const;
@@ -49,6 +49,7 @@ class Rebalancer {
   // Moves that copy nothing for now, for lack of a leader or of room. They must not hold up those that could.
   std::set<consensus::GroupId> stalled_;
   uint64_t settled_at_ = 0;  // A version of the catalog in which there was nothing to move.
+  Signal heard_of_full_node_{rpc_.runtime()};
   TaskScope tasks_;
 };
 

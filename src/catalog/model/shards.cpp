@@ -1,6 +1,7 @@
 #include "catalog/model/shards.h"
 
 #include <bit>
+#include <cmath>
 #include <set>
 
 #include "catalog/model/given_up.h"
@@ -54,7 +55,12 @@ std::vector<Replicas> place_apart(const std::vector<NodeDef>& nodes, const Table
 }  // namespace
 
 size_t usual_shard_count(const TableDef& table) {
-  return std::min(partition::Branches(table).size(), kShardsMax);
+  std::set<Address> machines;
+  for (const Replicas& replicas : table.partitions) machines.insert(replicas.begin(), replicas.end());
+  const size_t leaders_at_rest =
+      table.gathers_leaders ? (machines.size() + kReplicas - 1) / kReplicas : table.partitions.size();
+  const auto by_machines = static_cast<size_t>(std::sqrt(2 * machines.size()));
+  return std::bit_floor(std::min({by_machines, leaders_at_rest, kShardsMax}));
 }
 
 size_t shard_count_max(const State& state) {
@@ -92,7 +98,9 @@ void add_first_shards(State& state) {
   for (auto& [name, table] : state.tables) {
     if (!table->shards.empty() || !state.views.has_any_of(table->id)) continue;
     TableDef sharded = *table;
-    add_shards(state, sharded, usual_shard_count(sharded));
+    // Every keeper must reach the same state, and those of layout 7 count the leaders.
+    add_shards(state, sharded,
+               state.layout >= 8 ? usual_shard_count(sharded) : partition::Branches(sharded).size());
     table = std::make_shared<const TableDef>(std::move(sharded));
   }
 }

@@ -8,7 +8,8 @@
 
 namespace millrace::catalog {
 
-// As many as the table has branches. Its mergers ask for more if their memory is short.
+// About the square root of twice the table's machines. Who leads at the moment does not count, or a busy
+// table would get more shards just when it can least afford the change. Mergers may ask for more.
 size_t usual_shard_count(const partition::TableDef& table);
 // The most that the cluster could give a merger each, as a power of two.
 size_t shard_count_max(const State& state);

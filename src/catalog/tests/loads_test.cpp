@@ -87,26 +87,6 @@ TEST_F(LoadsTest, LeadershipLeavesASlowNodeOnceAndReturnsWhenThereIsRoom) {
   EXPECT_EQ(moves, 4);
 }
 
-TEST_F(LoadsTest, WhatViewsReadAgainAfterAMoveBringsOnNoOther) {
-  table.shards.push_back({table.partitions[0]});
-  offered = 0.9;
-  bytes_of_partition = 1e6;
-  slowness["b"] = 2;
-  run_for(5s);
-  const int first_moves = moves;
-  ASSERT_GT(first_moves, 0);
-  const Address successor = leads("a") > 2 ? "a" : "c";
-  slowness = {{"a", 1}, {"b", 1}, {"c", 1}};
-  slowness[successor] = 1.8;
-  run_for(90s);
-  slowness[successor] = 1;
-  run_for(5min);
-  EXPECT_EQ(moves, first_moves);
-  slowness[successor] = 1.8;
-  run_for(30s);
-  EXPECT_GT(moves, first_moves);
-}
-
 TEST_F(LoadsTest, GatheredLeadersSpreadUnderLoadAndGatherAfterIt) {
   table.gathers_leaders = true;
   table.partitions = place_groups(state.nodes, 6, 0, Leaders::kGathered);

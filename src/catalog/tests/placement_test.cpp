@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "catalog/model/shards.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -96,6 +98,18 @@ TEST(PlacementTest, ByDefaultEachSetHasOneLeaderWhoseFollowersShareItsSuccession
       first_leaders.insert(groups[0][0]);
     }
     EXPECT_GT(first_leaders.size(), count % 3 == 0 ? 2 : 0);
+  }
+}
+
+TEST(PlacementTest, ShardsFollowATablesMachinesAndNotItsLeaders) {
+  for (const auto& [machines, shards] : {std::pair{3, 1}, {6, 2}, {12, 4}, {80, 8}, {1000, 32}}) {
+    SCOPED_TRACE(machines);
+    const auto nodes = make_nodes(machines, 3);
+    CreateTable create;
+    ASSERT_TRUE(place_table(nodes, 0, create));
+    EXPECT_EQ(usual_shard_count(create.table), shards);
+    create.table.partitions = place_groups(nodes, create.table.partitions.size(), 0, Leaders::kSpread);
+    EXPECT_EQ(usual_shard_count(create.table), shards);
   }
 }
 
