@@ -42,6 +42,8 @@ void Deployment::start(size_t index) {
   options.trees.vacuum_after = 20s;
   // Otherwise a run's few records are all merged into one component, which retention never passes.
   if (scenario_.retention) options.trees.settled_rows_min = 32;
+  options.change_logs = scenario_.change_logs;
+  options.views = scenario_.view_tuning;
   options.scrub_every(scenario_.scrub_every);
   const backup::OpenStore open_store = [this, &runtime = machine.runtime()](const backup::Location&) {
     return std::make_unique<backup::MemoryStore>(runtime, objects);

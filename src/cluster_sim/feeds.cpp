@@ -96,7 +96,8 @@ Task<> Feeds::send_request(size_t index, uint64_t run, feed::Client& client, par
                            sim::Machine& machine) {
   Feed& feed = feeds_[index];
   const std::vector<Row> readings = feed.unanswered;
-  const Timestamp progress = feed.made_through;
+  const Timestamp progress =
+      feed.made_through - (feed.made_through == last_progress_ ? 0s : stage_.scenario.progress_lag);
   const Duration sent_at = stage_.world.elapsed();
   const Moment began = stage_.model.now();
   const Duration waited_before = feed.waited;

@@ -98,6 +98,12 @@ Scenario::Scenario(sim::Random& random)
   if (random.chance(retention ? 0.6 : 0.3)) add_stack(random, views, has_dimensions);
   first_views = random.chance(0.6) ? 1 : views.size();
   if (random.chance(0.5)) published = random.below(first_views);
+  if (random.chance(0.7)) progress_lag = 1s * (3 + random.below(10));
+  // These force the slow paths: panes that no delta reaches, and cells that no kept snapshot has.
+  if (random.chance(0.2)) change_logs.kept_for = random.between(100ms, 3s);
+  if (random.chance(0.2)) change_logs.open_rows_max = random.below(3);
+  if (random.chance(0.2)) view_tuning.snapshots_kept_for = 0s;
+  if (random.chance(0.4)) view_tuning.busy_slice_records = 1;
 }
 
 std::vector<std::string> Scenario::table_statements() const {
@@ -109,9 +115,9 @@ std::vector<std::string> Scenario::table_statements() const {
   };
   std::vector statements{
       create(kReadings, "feeder int, note text, ",
-             fmt::format("event_time = 'ts', lateness = '2 seconds', partitions = {}, feed_timeout = {}, "
+             fmt::format("event_time = 'ts', lateness = {}, partitions = {}, feed_timeout = {}, "
                          "allowed_lateness = {}{}{}",
-                         partitions, as_option(feed_timeout, "never"), as_option(allowed_lateness, "forever"),
+                         as_option(2s + progress_lag), partitions, as_option(feed_timeout, "never"), as_option(allowed_lateness, "forever"),
                          retention ? ", retention = " + as_option(retention) : "",
                          has_versions ? ", version_column = 'version'" : ""))};
   if (has_dimensions) {
@@ -134,6 +140,10 @@ std::string Scenario::describe() const {
       memory_bytes >> 20, replace_after / 1s, corrects ? ", corrections" : "", erases ? ", erasures" : "",
       changes_retention ? ", changing retention" : "", changes_lateness ? ", changing lateness" : "",
       fmt::join(table_statements(), "\n"));
+  text += fmt::format(
+      "\n-- change logs keep {} ms and {} open rows an entry, snapshots {} ms; a slice is busy at {}",
+      change_logs.kept_for / 1ms, change_logs.open_rows_max, view_tuning.snapshots_kept_for / 1ms,
+      view_tuning.busy_slice_records);
   for (const ViewSpec& view : views)
     text += fmt::format("\n{}{}", view.create_statement(), view.new_load_min ? " -- is replaced" : "");
   return text;

@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "cluster_sim/view_spec.h"
+#include "partition/routing/change_log.h"
 #include "sim_runtime/world.h"
+#include "window/definition/tuning.h"
 
 namespace millrace::simulation {
 
@@ -72,6 +74,8 @@ struct Scenario {
   std::optional<Duration> feed_timeout;
   std::optional<Duration> retention;
   std::optional<Duration> allowed_lateness;  // Both at first.
+  // How far the feeds' progress is behind their records. Mergers read most of that time ahead of the seal.
+  Duration progress_lag = 0s;
   bool changes_retention = false;
   bool changes_lateness = false;
   bool has_versions = false;
@@ -84,6 +88,8 @@ struct Scenario {
   size_t memory_bytes = 256 << 20;
   uint64_t log_bytes_max = 1 << 20;
   Duration scrub_every = 20s;
+  partition::ChangeLogTuning change_logs;
+  window::Tuning view_tuning;
   sim::Conditions conditions;
   std::vector<ViewSpec> views;
   size_t first_views = 1;  // So many exist from the start. The others are created under faults.

@@ -12,9 +12,11 @@ namespace millrace::node {
 
 struct Node : Storage {
   Node(Runtime& runtime, const Options& options, backup::OpenStore open_store = {})
-      : Storage(runtime, options), backups(rpc, groups, partitions, scheduler, std::move(open_store)) {}
+      : Storage(runtime, options),
+        windows(rpc, catalog, partitions, router, options.views),
+        backups(rpc, groups, partitions, scheduler, std::move(open_store)) {}
 
-  window::Service windows{rpc, catalog, partitions, router};
+  window::Service windows;
   erasure::Service erasures{catalog, groups, partitions, router};
   query::Service queries{rpc, catalog, partitions, feeds, windows};
   backup::Service backups;

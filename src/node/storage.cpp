@@ -41,7 +41,7 @@ Storage::Storage(Runtime& runtime, const Options& options)
             const auto nodes = std::views::transform(catalog.state()->nodes, &catalog::NodeDef::address);
             return std::vector(nodes.begin(), nodes.end());
           }),
-      partitions(router, groups, scheduler),
+      partitions(router, groups, scheduler, options.change_logs),
       feeds(router),
       gate_(rpc, catalog) {
   catalog.start([this](const catalog::State& state) { follow(state); });

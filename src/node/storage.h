@@ -7,6 +7,7 @@
 #include "feed/relay.h"
 #include "node/protocol.h"
 #include "partition/host/host.h"
+#include "window/definition/tuning.h"
 
 namespace millrace::node {
 
@@ -14,6 +15,8 @@ struct Options {
   catalog::ServiceOptions catalog;
   consensus::HostOptions log;
   lsm::Tuning trees;
+  partition::ChangeLogTuning change_logs;
+  window::Tuning views;
 
   // No file then goes longer than `period` without being checked or replaced.
   void scrub_every(Duration period) {

@@ -99,9 +99,9 @@ Task<ViewsHealth> health_of_views(partition::Router& router, partition::TablePtr
 
 class Service::Impl {
  public:
-  Impl(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router)
+  Impl(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router, Tuning tuning)
       : views(catalog, router.runtime().memory()),
-        context(catalog, views, partitions, router),
+        context(catalog, views, partitions, router, tuning),
         pane_server(context),
         shards(context),
         governor(context),
@@ -184,8 +184,8 @@ class Service::Impl {
   TaskScope tasks;
 };
 
-Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router)
-    : impl_(std::make_unique<Impl>(rpc, catalog, partitions, router)) {}
+Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router, Tuning tuning)
+    : impl_(std::make_unique<Impl>(rpc, catalog, partitions, router, tuning)) {}
 
 Service::~Service() = default;
 

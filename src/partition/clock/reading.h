@@ -85,8 +85,6 @@ struct ClockState {
 
   Since<8> since_8;
   std::vector<KeptRecords> kept;  // Oldest first.
-  // Most records before this have arrived, so mergers read them ahead of the seal. See read_mark.h.
-  Timestamp read_mark = kBeginningOfTime;
 
   // Partitions delete the records before this.
   Timestamp kept_from() const { return kept.empty() ? cutoff : kept.front().from; }

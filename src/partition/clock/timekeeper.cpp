@@ -1,7 +1,5 @@
 #include "partition/clock/timekeeper.h"
 
-#include "partition/clock/read_mark.h"
-
 namespace millrace::partition {
 
 Timekeeper::Timekeeper(ClockRecord record, Instant now)
@@ -40,7 +38,6 @@ void Timekeeper::advance(const Moment& moment) {
   restatements_.advance(moment);
   retention_.follow_views(moment.views);
   watermark_.advance(moment);
-  advance_read_mark(*record_, moment);
   retention_.advance(moment);
   record_time(moment);
 }

@@ -53,7 +53,7 @@ std::shared_ptr<void> serve_table(const Host& host, Router& router, auto handler
 
 }  // namespace
 
-Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
+Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, ChangeLogTuning change_logs)
     : router_(router),
       groups_(groups),
       scheduler_(scheduler),
@@ -63,7 +63,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
           [&scheduler] { return scheduler.pressure(); }, [&scheduler] { return scheduler.is_stuck(); },
           [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
       group_commit_(router.runtime()),
-      change_logs_(std::make_shared<ChangeLogPools>(router.runtime().memory())),
+      change_logs_(std::make_shared<ChangeLogPools>(router.runtime().memory(), change_logs)),
       dimension_copies_(std::make_unique<DimensionCopies>(router)),
       poll_(router.rpc()),
       totals_(router.runtime().metrics()),

@@ -34,7 +34,7 @@ class ShardGroup;
 
 class Host {
  public:
-  Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler);
+  Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, ChangeLogTuning change_logs = {});
   ~Host();
 
   // Call for every table at start, and whenever one changes. Opens the replicas that `table` places on this

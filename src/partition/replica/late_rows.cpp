@@ -13,8 +13,6 @@ namespace {
 
 // Of one entry. A leader logs some thirty a second.
 constexpr size_t kBulkRows = 256;
-// Likewise. Beyond this, reading their time again costs less than logging them twice.
-constexpr size_t kBulkOpenRows = 4096;
 constexpr size_t kMarkedMax = 8;
 constexpr size_t kRemovedTimesMax = 64;
 
@@ -200,7 +198,7 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
   return logged;
 }
 
-LoggedChanges LateRows::logged_open(std::span<const Type> types) const {
+LoggedChanges LateRows::logged_open(std::span<const Type> types, size_t rows_max) const {
   LoggedChanges logged{.seal = seal_, .extent = lsm::kNoTime};
   if (rejoined_) logged.dimension = rejoined_->dimension;
   if (rejoined_ && rejoined_->open.rows > 0) {
@@ -209,7 +207,7 @@ LoggedChanges LateRows::logged_open(std::span<const Type> types) const {
     logged.extent = lsm::extent_of(times);
     logged.removed_times = ranges_of(times_in(times, {}), kRemovedTimesMax);
   } else if (!open_rows_.empty()) {
-    put(open_rows_, types, erased_ || open_rows_.size() <= kBulkOpenRows ? seal_ : read_mark_, logged);
+    put(open_rows_, types, erased_ || open_rows_.size() <= rows_max ? seal_ : read_mark_, logged);
   }
   logged.marked.insert(logged.marked.end(), open_marked_.begin(), open_marked_.end());
   return logged;

@@ -32,8 +32,8 @@ class LateRows {
   // load, or if there is no `room_for_older`.
   LoggedChanges logged(uint64_t count, std::span<const Type> types, Timestamp needed_from,
                        bool room_for_older) const;
-  // Those rows. They are only marked if they are a bulk load.
-  LoggedChanges logged_open(std::span<const Type> types) const;
+  // Those rows. They are only marked if they are a load of more than `rows_max`.
+  LoggedChanges logged_open(std::span<const Type> types, size_t rows_max) const;
 
  private:
   struct Row {

@@ -158,8 +158,6 @@ void Leader::follow_clock() {
       if (!marks.restatements.losses.empty()) header.last_loss = marks.restatements.losses.back().number;
     });
   }
-  if (marks.read_mark > header_.read_mark)
-    amend([&](PartitionState& header) { header.read_mark = marks.read_mark; });
   // A change of a dimension that was taken in open time must take effect in it.
   const bool awaits_dimension = context_.table->options.allowed_lateness &&
                                 TimeRange{header_.seal, marks.seal()}.contains(colocated_->pending_from());
@@ -284,7 +282,7 @@ Bytes Leader::note_changes(const LateRows& late) {
 // Returns Entry::open_changes. Call it before note_changes().
 Bytes Leader::note_open_changes(const LateRows& late) const {
   if (header_.read_mark <= header_.seal) return {};
-  LoggedChanges logged = late.logged_open(store_.records().shape().types);
+  LoggedChanges logged = late.logged_open(store_.records().shape().types, context_.change_logs->open.tuning.open_rows_max);
   small_dimensions_.mark_open_differences(logged, {header_.seal, header_.read_mark});
   return logged.empty() ? Bytes() : encoded(logged);
 }

@@ -171,6 +171,8 @@ Task<std::optional<Snapshot>> Replica::read(TableId table, ReadLevel level, Inst
   if (level.confirmed && (!leader_ || !co_await group_->read_index())) co_return std::nullopt;
   if (leader_ && store_.header().fence < level.fence)
     leader_->amend([&](PartitionState& header) { header.fence = std::max(header.fence, level.fence); });
+  if (leader_ && leader_->header().read_mark < level.read_through)
+    leader_->amend([&](PartitionState& header) { header.read_mark = level.read_through; });
   const consensus::Term term = leading_.term;
   const std::optional<consensus::LogIndex> joined_at =
       leader_ && level.joins
@@ -181,7 +183,7 @@ Task<std::optional<Snapshot>> Replica::read(TableId table, ReadLevel level, Inst
     const PartitionState& header = (store != nullptr ? *store : store_).header();
     if (store != nullptr && store_.knows_dimensions() && (!level.joins || has_joined_colocated()) &&
         header.seal >= level.sealed_through && header.restated >= level.restated &&
-        std::max(header.seal, header.read_mark) >= level.read_through && header.fence >= level.fence && header.epoch >= level.epoch &&
+        header.read_mark >= level.read_through && header.fence >= level.fence && header.epoch >= level.epoch &&
         header.retention_epoch >= level.retention_epoch && leading_.last_command >= *joined_at) {
       Snapshot view = store->view(partition_);
       if (store == &store_) leader_->small_dimensions().add_to(view);

@@ -90,7 +90,7 @@ void Store::refresh_dimensions() {
 
 // A load may have indexes built every second, and the change log would keep them all.
 void Store::let_go_of_states(std::optional<Instant> before) {
-  if (before) trim_change_logs(*before + ChangeLog::kKeptFor);
+  if (before) trim_change_logs(*before + change_logs_->sealed.tuning.kept_for);
   refresh_dimensions();
 }
 

@@ -50,10 +50,19 @@ struct ChangedRows {
   std::vector<TimeRange> marked;  // Panes of these times must be read again from the records.
 };
 
+// Tests lower these, so that mergers must often do without the rows.
+struct ChangeLogTuning {
+  Duration kept_for = 1min;  // Several restatements and a failover.
+  // Of one entry, between the seal and the read mark. Reading more again costs less than logging them twice.
+  size_t open_rows_max = 4096;
+};
+
 // The memory that a node's change logs share. Use it only on the event loop.
 struct ChangeLogPool {
-  explicit ChangeLogPool(MemoryBudget& memory) : bytes_max(memory.limit_bytes() / 32), charge(memory) {}
+  explicit ChangeLogPool(MemoryBudget& memory, ChangeLogTuning tuning = {})
+      : tuning(tuning), bytes_max(memory.limit_bytes() / 32), charge(memory) {}
 
+  ChangeLogTuning tuning;
   size_t bytes_max;
   MemoryCharge charge;
   size_t logs = 0;  // That hold anything.
@@ -61,7 +70,8 @@ struct ChangeLogPool {
 
 // A flood of stragglers must not push out late rows, whose loss costs a scan of whole windows.
 struct ChangeLogPools {
-  explicit ChangeLogPools(MemoryBudget& memory) : sealed(memory), open(memory) {}
+  explicit ChangeLogPools(MemoryBudget& memory, ChangeLogTuning tuning = {})
+      : sealed(memory, tuning), open(memory, tuning) {}
 
   ChangeLogPool sealed;
   ChangeLogPool open;
@@ -71,9 +81,6 @@ class ChangeLog {
   struct Shared;
 
  public:
-  // Several restatements and a failover.
-  static constexpr Duration kKeptFor = 1min;
-
   // The log as of one snapshot. Safe on any thread.
   class Reader {
    public:

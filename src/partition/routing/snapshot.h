@@ -117,7 +117,7 @@ struct ReadLevel {
   Since<7> since_7;
   std::vector<TableId> dimensions;  // If there are any, that holds only for these.
   Since<8> since_8;
-  // Waits until the partition has logged a read mark, or a seal, at least this late.
+  // Has the partition log a read mark at least this late, so that its logs tell what changes before it.
   Timestamp read_through = kBeginningOfTime;
 
   std::vector<TableId> awaited_among(std::vector<TableId> small) const {

@@ -109,7 +109,7 @@ TEST_F(ChangeLogs, NumbersMayHaveGapsAndWhatIsForgottenIsNeverTakenForOne) {
   EXPECT_EQ(earlier.after(15)->logged.size(), 2);
   EXPECT_EQ(log_.through(25).after(15)->logged.size(), 1);
 
-  log_.trim(Instant() + ChangeLog::kKeptFor + 1s);
+  log_.trim(Instant() + pool_->tuning.kept_for + 1s);
   EXPECT_FALSE(earlier.after(15));
   EXPECT_EQ(earlier.after(20)->logged.size(), 1);
   log_.clear();
@@ -127,7 +127,7 @@ TEST_F(ChangeLogs, AFloodTakesNoRoomFromAQuietLogAndAllIsGivenBackInTime) {
   EXPECT_FALSE(log_.is_half_full());
   EXPECT_TRUE(flooded.is_half_full());
 
-  for (ChangeLog* log : {&log_, &flooded}) log->trim(Instant() + ChangeLog::kKeptFor + 1s);
+  for (ChangeLog* log : {&log_, &flooded}) log->trim(Instant() + pool_->tuning.kept_for + 1s);
   EXPECT_EQ(memory_.used_bytes(), 0);
 }
 

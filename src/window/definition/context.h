@@ -10,6 +10,7 @@
 #include "window/definition/compiled_views.h"
 #include "window/definition/costs.h"
 #include "window/definition/slow_work.h"
+#include "window/definition/tuning.h"
 
 namespace millrace::window {
 
@@ -48,8 +49,9 @@ struct Context {
   using Surveys = SharedCalls<std::string, std::shared_ptr<const Survey>>;
 
   Context(catalog::Service& catalog, CompiledViews& views, partition::Host& partitions,
-          partition::Router& router)
-      : rpc(router.rpc()),
+          partition::Router& router, Tuning tuning)
+      : tuning(tuning),
+        rpc(router.rpc()),
         runtime(router.runtime()),
         catalog(catalog),
         views(views),
@@ -61,6 +63,7 @@ struct Context {
         clock_reads(std::make_unique<ClockReads>(
             runtime, [&router](partition::TableId table) { return partition::read_clock(router, table); })) {}
 
+  const Tuning tuning;
   Rpc& rpc;
   Runtime& runtime;
   catalog::Service& catalog;

@@ -9,9 +9,17 @@
 // only revisions and reads, and slices replace it.
 #pragma once
 
+#include "partition/clock/reading.h"
 #include "window/source/protocol.h"
 
 namespace millrace::window {
+
+// Slices end at multiples of this, so that all shards ask for the same, and a scan is worth its fixed cost.
+inline constexpr Duration kReadStep = 5s;
+
+// How far mergers read ahead of the seal. A record that comes behind the read mark is logged twice, and one
+// that lies beyond it may be read twice. So it follows the slowest feed that is waited for, a little behind.
+Timestamp read_mark_of(const partition::ClockReading& clock, Duration lateness);
 
 // Which corrections some open panes have, and which state of the dimensions they join.
 struct OpenVersion {

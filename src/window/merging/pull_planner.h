@@ -111,6 +111,7 @@ class PullPlanner {
     Instant now;
     const partition::ClockReading& clock;
     Cadence cadence;
+    Timestamp read_mark = kBeginningOfTime;
   };
 
   struct Round {
@@ -137,7 +138,8 @@ class PullPlanner {
     Duration revise_every = kLivePaneMax;  // The least.
   };
 
-  PullPlanner(partition::TableId table, Shard shard) : table_(table), shard_(shard) {}
+  PullPlanner(partition::TableId table, Shard shard, Tuning tuning = {})
+      : table_(table), shard_(shard), tuning_(tuning) {}
 
   void add(SharedPaneSet set);
   void remove(PaneSetId id) { sets_.erase(id); }
@@ -286,6 +288,7 @@ class PullPlanner {
     Instant tails_from;
     Instant revises_from;
     int whole_tails_left = 0;  // After one could not be added to.
+    std::pair<Timestamp, uint64_t> whole_tail;  // Where the last began, and its records.
     ReaderRounds refreshes;
     RoundId refreshed_by{};  // As in Edit.
     Instant refresh_at;      // Even if nobody wants revisions.
@@ -337,17 +340,21 @@ class PullPlanner {
   std::optional<Edit> absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
                                      PanesFound& found, const Pulled& pulled, const Moment& moment);
 
+  void note_whole_tail(Progress& progress, const Round& round, uint64_t records, const Moment& moment);
+  Timestamp read_mark(const Moment& moment) const { return std::max(moment.read_mark, raised_mark_); }
   bool is_missing_some() const { return !missing_.empty() || unavailable_since_; }
   RoundId next_round() const { return RoundId{std::to_underlying(last_round_) + 1}; }
 
   partition::TableId table_;
   Shard shard_;
+  Tuning tuning_;
   std::map<PaneSetId, Progress> sets_;
   std::map<std::set<partition::TableId>, Lanes> lanes_;  // By the dimensions that their sets join.
   RoundId last_round_{};
   bool is_asked_ = false;
   Instant revises_from_;
   Instant together_until_;
+  Timestamp raised_mark_ = kBeginningOfTime;  // See note_whole_tail().
   Instant busy_until_;  // A slice has lately had many records.
   uint32_t to_purge_ = 0;
   std::vector<partition::PartitionId> missing_;

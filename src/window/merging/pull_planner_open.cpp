@@ -1,19 +1,14 @@
 // The part of PullPlanner that reads open time: slices ahead of the seal, and tails for revisions and readers.
-#include "partition/clock/read_mark.h"
 #include "window/definition/marks.h"
 #include "window/merging/pull_planner.h"
 
 namespace millrace::window {
 namespace {
 
-using partition::kReadStep;
-
 // A longer slice would hold up those of the sets that have kept up.
 constexpr Duration kLiveSliceMax = 30s;
 constexpr Duration kSliceRestMin = 5s;
 constexpr Duration kSliceRestMax = 1min;
-// A tail of fewer records costs less than the round that asks for it.
-constexpr uint64_t kBusySliceRecords = 100'000;
 // A revision waits for the next slice only while that is this likely to come, and to leave little out.
 constexpr Duration kSliceGapMax = kReadStep + 3s;
 constexpr Duration kLeftOutMax = 3 * kReadStep;
@@ -28,19 +23,25 @@ constexpr Duration kStuckAfter = 3s;
 // A tail is refused while its records keep being corrected, and each refusal costs a round.
 constexpr int kWholeTailsAfterRefusal = 8;
 
+uint64_t records_in(std::span<const PackedPane> panes) {
+  uint64_t records = 0;
+  for (const PackedPane& pane : panes) records += pane.records;
+  return records;
+}
+
 }  // namespace
 
 void PullPlanner::start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment,
                               Effects& effects) {
   const partition::ClockState& marks = moment.clock.marks;
-  if (marks.read_mark <= marks.seal()) return;
+  if (read_mark(moment) <= marks.seal()) return;
   Pull pull = pull_for(lane == Lane::kBacklog ? Priority::kScan : Priority::kPane, moment);
   for (Progress* const one : sets) {
     Progress& progress = *one;
     const Timestamp from = progress.open.end();
     // If the seal is well past it, finals would only wait for one more round.
     if (progress.phase != Phase::kLive || progress.sealed_through == kBeginningOfTime ||
-        from >= marks.read_mark || from < progress.sealable_under(marks.seal()) - kReadStep ||
+        from >= read_mark(moment) || from < progress.sealable_under(marks.seal()) - kReadStep ||
         !is_in_step(progress.changes, marks))
       continue;
     if (progress.reading || progress.is_refreshing_for_reader() ||
@@ -52,7 +53,7 @@ void PullPlanner::start_slice(Lane lane, std::span<Progress* const> sets, const 
     }
     // It is no longer than the seal is behind it, or finals might come to wait for it.
     const Timestamp end = floor_to(from + std::max(kLivePaneMax, from - marks.seal()), kLivePaneMax);
-    const TimeRange slice = progress.stretches.first_of({from, std::min(end, marks.read_mark)});
+    const TimeRange slice = progress.stretches.first_of({from, std::min(end, read_mark(moment))});
     const Lane own = slice.end - slice.begin > kLiveSliceMax ? Lane::kBacklog
                      : progress.is_large                     ? Lane::kLargeSlices
                                                              : Lane::kSlices;
@@ -66,9 +67,7 @@ void PullPlanner::start_slice(Lane lane, std::span<Progress* const> sets, const 
 
 void PullPlanner::note_records(const Pulled& slices, Instant now) {
   for (const PanesFound& found : slices.sets) {
-    uint64_t records = 0;
-    for (const PackedPane& pane : found.panes) records += pane.records;
-    if (records >= kBusySliceRecords) busy_until_ = now + kSliceGapMax;
+    if (records_in(found.panes) >= tuning_.busy_slice_records) busy_until_ = now + kSliceGapMax;
   }
 }
 
@@ -80,7 +79,7 @@ std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& r
     if (is_short || !progress.stretches.note_too_much(slice)) progress.slices_from = moment.now + kSliceRestMax;
     return std::nullopt;
   }
-  if (slice.end < moment.clock.marks.read_mark) progress.stretches.note_reply(slice, found, pulled.partitions);
+  if (slice.end < read_mark(moment)) progress.stretches.note_reply(slice, found, pulled.partitions);
   progress.is_large |= is_short && is_large(found.panes);
   progress.busy_slice_at = moment.now < busy_until_ ? std::optional(moment.now) : std::nullopt;
   Edit edit = progress.edit(Edit::Kind::kSlice);
@@ -158,8 +157,8 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
 
   const Refresh revision = next_revision(progress, moment);
   // A tail would have the records of the slices that are on their way.
-  const bool awaits_slices = progress.reading || (progress.open.end() < marks.read_mark - kLivePaneMax &&
-                                                   marks.read_mark > marks.seal() &&
+  const bool awaits_slices = progress.reading || (progress.open.end() < read_mark(moment) - kLivePaneMax &&
+                                                   read_mark(moment) > marks.seal() &&
                                                    moment.now >= progress.slices_from);
   if (progress.refreshes.is_wanted && !awaits_slices)
     return {moment.now, progress.demand.revise_at != Instant::max(), true};
@@ -208,6 +207,20 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
   start_round(Round::Kind::kRefresh, lane, std::move(pull), moment, effects);
 }
 
+// A tail that keeps being corrected, and hardly grows, is read again for nothing. That happens when the feeds
+// rest between bursts, or the watermark is held. So the read mark goes past the feeds, and deltas take over.
+void PullPlanner::note_whole_tail(Progress& progress, const Round& round, uint64_t records,
+                                  const Moment& moment) {
+  if (const Duration taken = moment.now - round.started; taken >= kLongRefresh)
+    progress.revises_from = moment.now + taken;
+  const auto [begin, before] = std::exchange(progress.whole_tail, {progress.open.end(), records});
+  if (progress.whole_tails_left == 0 || begin != progress.open.end() || records == 0 ||
+      records > before + before / 8 || moment.read_mark == kBeginningOfTime)
+    return;
+  const Timestamp feeds = floor_to(moment.clock.event_time.value(), kReadStep);
+  raised_mark_ = std::min(std::max(floor_to(begin, kReadStep), feeds) + kReadStep, feeds + 2 * kReadStep);
+}
+
 std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
                                                 PanesFound& found, const Pulled& pulled, const Moment& moment) {
   const std::optional<TailWanted>& wanted = asked.open->tail;
@@ -233,8 +246,7 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
   if (wanted) {
     const bool is_whole = wanted->after.empty();
     progress.is_large |= !is_whole && is_large(found.open.tail);
-    if (const Duration taken = moment.now - round.started; is_whole && taken >= kLongRefresh)
-      progress.revises_from = moment.now + taken;
+    if (is_whole) note_whole_tail(progress, round, records_in(found.open.tail), moment);
     std::ranges::copy_if(found.open.tail, std::back_inserter(edit.added),
                          [&](const PackedPane& pane) { return pane.range.begin >= progress.open.end(); });
     const OpenTime::Source source{pulled.cut, OpenVersion::of(found.open), round.pull.terms.level.restated};

@@ -74,7 +74,7 @@ ShardLeader::ShardLeader(const Context& context, partition::TableId table, Shard
       clock_(context.partitions.clock(table)),
       metrics_(context.partitions.find(table)->metrics(table)),
       piece_bytes_max_(std::min(kWindowVersionBytesMax, context.memory->limit_bytes / 8) / shard.count),
-      merger_(table, shard),
+      merger_(table, shard, context.tuning),
       log_set_(context,
                [this] {
                  has_new_demand_ = true;
@@ -105,10 +105,12 @@ void ShardLeader::stop() {
 PullPlanner::Moment ShardLeader::moment() const {
   const Instant now = context_.runtime.now();
   const size_t nodes = context_.catalog.state()->nodes.size();
+  const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, table_);
   return {now,
           clock_->reading(),
           {clock_->time().earliest.time_since_epoch() - now.time_since_epoch(),
-           std::max<Duration>(10ms, 1ms * nodes)}};
+           std::max<Duration>(10ms, 1ms * nodes)},
+          table ? read_mark_of(clock_->reading(), table->options.lateness) : kBeginningOfTime};
 }
 
 void ShardLeader::wake() {
@@ -445,6 +447,10 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
     for (const PackedPane& pane : edit.added) set.copied.push_back(pane.id);
   }
   if (!edit.read_again.empty()) ++context_.runtime.metrics()["window_stale_rereads_total"];
+  if (kind == Edit::Kind::kSlice) ++context_.runtime.metrics()["window_slices_merged_total"];
+  if (is_of_sealed_panes && kind != Edit::Kind::kStart &&
+      edit.open.current.range.end < set.holding.open.current.range.end)
+    ++context_.runtime.metrics()["window_slices_outdated_total"];
   const ViewMemory& memory = *context_.memory;
   const size_t spare_bytes = memory.used_bytes < memory.limit_bytes / 2 ? memory.limit_bytes / 16 : 0;
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes() +

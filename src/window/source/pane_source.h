@@ -32,7 +32,7 @@ class PaneSource {
 
   const Context& context_;
   std::list<Seal> sealing_;
-  RecentSnapshots snapshots_{context_.runtime};
+  RecentSnapshots snapshots_{context_.runtime, context_.tuning.snapshots_kept_for};
   PinnedSnapshots pinned_{context_};
   ScanQueue queue_{context_};
   RecentScans scans_{context_, queue_};

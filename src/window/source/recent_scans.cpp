@@ -16,7 +16,7 @@ constexpr Duration kKeptFor = 10s;
 constexpr Duration kKeptWhenShortFor = 2s;
 // A base waits for a shard that lags, which would have it read again and be slower still. No change log could
 // bring an older one up to date.
-constexpr Duration kAwaitedFor = partition::ChangeLog::kKeptFor;
+constexpr Duration kAwaitedFor = partition::ChangeLogTuning().kept_for;
 // Mergers pull several times within this.
 constexpr Duration kSetKeptFor = 45s;
 constexpr size_t kPaneOverheadBytes = 128;

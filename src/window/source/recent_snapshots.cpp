@@ -24,10 +24,10 @@ bool will_do(const Taken& earlier, const Taken& latest, const PullPanes& request
          !is_ahead_of(request, earlier.views);
 }
 
-Duration age_max(const PullPanes& request) {
+Duration age_max(const PullPanes& request, Duration usual) {
   if (request.terms.age_max > 0us) return request.terms.age_max;
   const auto has_tail = [](const PanesWanted& set) { return set.open && set.open->tail; };
-  return std::ranges::any_of(request.sets, has_tail) ? 0us : RecentSnapshots::kKeptFor;
+  return std::ranges::any_of(request.sets, has_tail) ? 0us : usual;
 }
 
 // Whether all that mergers can have panes of is as it was at `place`.
@@ -74,7 +74,7 @@ RecentSnapshots::SharedTaken RecentSnapshots::choose(const PullPanes& request, M
     if (will_do(*meeting->taken, *latest, request)) return use(meeting->taken);
   }
   if (request.terms.level.confirmed) return use(std::move(latest));
-  const Instant oldest = latest->at - age_max(request);
+  const Instant oldest = latest->at - age_max(request, kept_for_);
   const auto first = std::ranges::find_if(kept_, [&](const Kept& kept) {
     const Taken& taken = *kept.taken;
     if (scanned != nullptr && !scanned->leads_to(*taken.origin, {.end = kBeginningOfTime})) return false;
@@ -90,7 +90,7 @@ RecentSnapshots::SharedTaken RecentSnapshots::use(SharedTaken taken) {
   ++kept->users;
   kept->expiry = {};
   return {on_release([this, kept] {
-            if (--kept->users == 0) kept->expiry = runtime_.after(kKeptFor, [this, kept] { kept_.erase(kept); });
+            if (--kept->users == 0) kept->expiry = runtime_.after(kept_for_, [this, kept] { kept_.erase(kept); });
           }),
           taken.get()};
 }

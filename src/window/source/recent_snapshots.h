@@ -13,9 +13,6 @@ namespace millrace::window {
 
 class RecentSnapshots {
  public:
-  // After its last answer. A snapshot holds on to slices that have been flushed since.
-  static constexpr Duration kKeptFor = 3s;
-
   // Snapshots, and what they were asked to have.
   struct Taken {
     partition::TableId table;
@@ -36,7 +33,7 @@ class RecentSnapshots {
     SharedTaken taken;  // After its end.
   };
 
-  explicit RecentSnapshots(Runtime& runtime) : runtime_(runtime) {}
+  RecentSnapshots(Runtime& runtime, Duration kept_for) : runtime_(runtime), kept_for_(kept_for) {}
 
   // Call it before the snapshots are taken. Null unless the pull is to wait for the others.
   Task<std::shared_ptr<Meeting>> meet(const PullTerms& terms);
@@ -56,6 +53,7 @@ class RecentSnapshots {
   SharedTaken use(SharedTaken taken);
 
   Runtime& runtime_;
+  Duration kept_for_;
   std::map<std::pair<partition::TableId, PullTerms::Purpose>, std::shared_ptr<Meeting>> meetings_;
   std::list<Kept> kept_;  // Oldest first.
 };

@@ -153,7 +153,7 @@ void ClusterTest::start(size_t node) {
   machine.emplace<feed::Relay>(routes);
   auto& copy = machine.emplace<CatalogCopy>(machine.runtime(), *catalog, partitions);
   nodes[node].partitions = &partitions;
-  nodes[node].windows = &machine.emplace<Service>(routes.rpc(), copy, partitions, routes);
+  nodes[node].windows = &machine.emplace<Service>(routes.rpc(), copy, partitions, routes, view_tuning);
 }
 
 int64_t ClusterTest::metric(std::string_view name) {

@@ -81,6 +81,7 @@ class ClusterTest : public testing::Test {
 
   std::optional<sim::Costs> costs;     // Of the nodes that form() makes.
   lsm::Tuning tuning;                  // Likewise.
+  Tuning view_tuning;                  // Likewise.
   std::map<size_t, size_t> memory_of;  // Of those that have another size than the rest.
   std::optional<sim::World> world;
   std::unique_ptr<catalog::Service> catalog;

@@ -237,7 +237,7 @@ TEST_F(LatePanes, CorrectionsMakeNoPaneStale) {
   EXPECT_EQ(costs.at("stale_rereads"), 0);
 }
 
-TEST_F(LatePanes, OpenPanesAreMendedWhileTheirRecordsKeepBeingCorrected) {
+TEST_F(LatePanes, OpenRecordsThatKeepBeingCorrectedAreNotReadAgainThoughTheWatermarkStands) {
   form_for_late(3);
   const TestView& view = create({.window = {30s, 10s}, .keys = {"district"}});
   const Timestamp begin = kStart - 1h;
@@ -258,10 +258,10 @@ TEST_F(LatePanes, OpenPanesAreMendedWhileTheirRecordsKeepBeingCorrected) {
     for (size_t place = 150; place < 1000; place += 100) correct_and_read(place);
   });
   EXPECT_LT(costs.at("records_scanned"), 100);
-  EXPECT_GE(metric("window_panes_mended_total"), 9);
+  EXPECT_GE(costs.at("changes_scanned"), 3 * 9);
 }
 
-TEST_F(LatePanes, MendingKeepsTheOpenPanesBeyondAFlushedStretch) {
+TEST_F(LatePanes, OpenRecordsAreCorrectedAroundAFlushedStretch) {
   form_for_late(3);
   const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
   const Timestamp begin = kStart - 1h;
@@ -306,7 +306,7 @@ TEST_P(LatePanesByGroups, OneLateRecordCostsTheSame) {
   });
   const auto shards = std::ssize(table->shards);
   EXPECT_EQ(costs.at("records_scanned"), 0);
-  EXPECT_EQ(costs.at("changes_scanned"), shards);
+  EXPECT_EQ(costs.at("changes_scanned"), 1);
   EXPECT_EQ(costs.at("cells_merged"), 1);
   EXPECT_EQ(costs.at("groups_restated"), 3);
   EXPECT_LT(costs.at("bytes_copied"), 1000 * shards);

@@ -20,7 +20,7 @@ PackedPane pane(Duration begin, Duration end) { return {{kStart + begin, kStart 
 
 class Decisions : public testing::Test {
  protected:
-  PullPlanner::Moment moment() const { return {now, clock, {}}; }
+  PullPlanner::Moment moment() const { return {now, clock, {}, read_mark}; }
 
   PaneSetId add(WindowSpec window, Timestamp sealed_through) {
     const SharedPaneSet set = set_of(std::move(window));
@@ -51,7 +51,7 @@ class Decisions : public testing::Test {
   PaneSetId add_with_slice(WindowSpec window, const PanesFound& slice = {}) {
     const PaneSetId id = add(std::move(window), kStart);
     answer(step().at(Lane::kRevisions));
-    clock.marks.read_mark = kStart + 10s;
+    read_mark = kStart + 10s;
     clock.event_time = kStart + 11s;
     answer(step().at(Lane::kSlices), slice, 5);
     return id;
@@ -59,6 +59,7 @@ class Decisions : public testing::Test {
 
   Instant now = Instant() + 1h;
   partition::ClockReading clock{.version = 1, .marks = {.watermark = kStart, .sealing = true}};
+  Timestamp read_mark = kBeginningOfTime;
   PullPlanner merger{1, {}};
 };
 
@@ -85,7 +86,7 @@ TEST_F(Decisions, OneRoundSealsAllLiveSetsAndWaitsForNeitherARefreshNorABacklog)
 
 TEST_F(Decisions, ASealOfTimeThatHasBeenReadAsksOnlyForDeltasAndWaitsForNoSlice) {
   add_with_slice({10s, 10s});
-  clock.marks.read_mark = kStart + 15s;
+  read_mark = kStart + 15s;
   clock.marks.watermark = kStart + 10s;
   const auto rounds = step();
   EXPECT_EQ(rounds.at(Lane::kSlices).pull.sets.at(0).open->slice, (TimeRange{kStart + 10s, kStart + 15s}));
@@ -107,7 +108,7 @@ TEST_F(Decisions, ASealOfTimeThatHasBeenReadAsksOnlyForDeltasAndWaitsForNoSlice)
 
 TEST_F(Decisions, ASealWaitsForTheSliceThatHasItsTime) {
   add_with_slice({1s, 1s});
-  clock.marks.read_mark = kStart + 15s;
+  read_mark = kStart + 15s;
   clock.marks.watermark = kStart + 11s;
   const auto rounds = step();
   EXPECT_EQ(answer(rounds.at(Lane::kFinals)).at(0).sealed.end, kStart + 10s);
@@ -118,9 +119,9 @@ TEST_F(Decisions, ASealWaitsForTheSliceThatHasItsTime) {
 
 TEST_F(Decisions, OpenPanesThatNoDeltaCanMendAreDroppedAndReadAgainAndSealedOnesStay) {
   add_with_slice({1h, 1h});
-  clock.marks.read_mark = kStart + 20s;
+  read_mark = kStart + 20s;
   answer(step().at(Lane::kSlices));
-  clock.marks.read_mark = kStart + 25s;
+  read_mark = kStart + 25s;
   clock.marks.watermark = kStart + 20s;
   const auto rounds = step();
   const PanesFound found{.changes = {.deltas = {pane(0s, 10s), pane(10s, 20s)}},
@@ -157,7 +158,7 @@ TEST_F(Decisions, ATailGrowsUntilItIsRefusedOrASliceEndsInsideItsPanes) {
   EXPECT_TRUE(is_empty(answer(more).at(0).dropped));
 
   const PullPlanner::Round overtaken = refresh();
-  clock.marks.read_mark = kStart + 15s;
+  read_mark = kStart + 15s;
   EXPECT_EQ(answer(step().at(Lane::kSlices)).at(0).dropped, (TimeRange{.begin = kStart + 10s}));
   EXPECT_THAT(answer(overtaken, {.open = {.tail = {pane(10s, 1min)}}}).at(0).added, IsEmpty());
 
@@ -173,7 +174,7 @@ TEST_F(Decisions, ABusyTableIsRevisedFromItsSlicesAloneForAsLongAsTheyKeepComing
   merger.set_demand(set, {.revise_at = due});
   EXPECT_THAT(step(), IsEmpty());
   now += 1s;
-  clock.marks.read_mark = kStart + 15s;
+  read_mark = kStart + 15s;
   answer(step().at(Lane::kSlices), busy);
   const PullPlanner::Round refresh = step().at(Lane::kRevisions);
   EXPECT_FALSE(refresh.pull.sets.at(0).open->tail);
@@ -233,7 +234,9 @@ TEST_F(Decisions, NothingIsSealedWhileALossIsUnfinished) {
 TEST_F(Decisions, NoSealWaitsForThatOfASlowSet) {
   const PaneSetId slow = add({10s, 10s}, kStart - 10s);
   const PaneSetId quick = add({1min, 10s}, kStart);
-  answer(step().at(Lane::kFinals), {.is_too_much = true, .is_slow = true});
+  const auto first = step();
+  answer(first.at(Lane::kRevisions));
+  answer(first.at(Lane::kFinals), {.is_too_much = true, .is_slow = true});
   const Pull apart = step().at(Lane::kFinals).pull;
   EXPECT_TRUE(apart.terms.is_apart);
   EXPECT_EQ(apart.sets.at(0).set->id, slow);
@@ -292,7 +295,7 @@ TEST_F(Decisions, ARevisionClaimsAnErasureOnlyOnceTheSealedPanesHaveIt) {
 
 TEST_F(Decisions, ARevisionClaimsNoErasureWhileItHasASliceFromBeforeThat) {
   merger.set_demand(add_with_slice({1min, 10s}), {.revise_at = now + 1h});
-  clock.marks.read_mark = kStart + 15s;
+  read_mark = kStart + 15s;
   const PullPlanner::Round slice = step().at(Lane::kSlices);
   clock.marks.restatements = {.issued = 1, .done = 1, .last_erasure = 1};
   answer(step().at(Lane::kFinals));

@@ -31,6 +31,7 @@ TEST_P(Slowdown, LeavesNoWorkBehind) {
            .counted = {{"window_records_scanned_total", 12ms},
                        {"window_cells_merged_total", 5ms},
                        {"stolen_seconds", 1s}}};
+  view_tuning.busy_slice_records /= 1000;
   form(12);
   const TestView& view = create({.window = {20s, 5s}, .keys = {"meter"}});
   subscribe(0, all_views());

@@ -51,6 +51,7 @@ class WorkOfAFault : public ClusterTest {
                          {"window_cells_gathered_total", 5us},
                          {"window_cells_merged_total", 5us}},
              .byte_on_link = 80ns};
+    view_tuning.busy_slice_records /= 2500;
     form(kNodes);
     for (size_t n = 0; n < kViews; ++n) {
       ModelView view{.window = {(1 + n % 3) * 1min, kSlide}, .keys = {n % 6 == 5 ? "tariff" : "district"}};
@@ -250,6 +251,7 @@ TEST_F(WorkOfAHiccup, APartitionThatComesBackHasEachWindowSentAboutOnce) {
 }
 
 TEST_F(WorkOfAHiccup, AMergerThatIsSilentForAMomentHasOneSuccessorAndNoWindowIsReadAgain) {
+  view_tuning.busy_slice_records = 1;  // As on a busy table, revisions read no tail.
   form(12);
   const TestView& view = create({.window = {5min, kSlide}, .keys = {"district"}});
   for (const Node& node : nodes) follow_all_on(node.machine->address());
