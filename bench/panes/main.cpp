@@ -1,7 +1,9 @@
 // Times what a leader does for views, from decoded records to packed panes, on one thread. Each round has the
 // base of a slice, a second after it has ended, and the delta of the earlier slices' stragglers.
 //
-//   pane_bench [rate=250000] [seconds=30] [views=600] [seed=1] [scan=5] [repeats=1] [only=1|2] [LOAD...]
+//   pane_bench [rate=250000] [seconds=30] [views=600] [seed=1] [scan=5] [repeats=1] [only=1|2] [top=0]
+//              [LOAD...]
+#include "base/exertion.h"
 #include "column/builder.h"
 #include "column/flags.h"
 #include "loads.h"
@@ -39,7 +41,25 @@ class Arrivals final : public lsm::Cursor {
   size_t next_ = 0;
 };
 
-std::vector<SharedPaneSet> sets_for(const Load& load) {
+// Stands in for a worker, so that a scan can tell each set's cost.
+class Stopwatch final : public Supervisor {
+ public:
+  void note_progress(size_t /*units*/) override {}
+  bool has_had_its_turn() const override { return false; }
+  Duration processor_time() const override { return thread_cpu_time(); }
+  bool set_scratch(size_t /*bytes*/) override { return true; }
+};
+
+struct Set {
+  SharedPaneSet set;
+  SharedCompiledPaneSet compiled;
+  std::string first_view;
+  // Of all scans.
+  std::chrono::nanoseconds time{};
+  size_t bytes = 0;
+};
+
+std::vector<Set> sets_for(const Load& load) {
   const partition::TableDef table{
       .id = 1, .name = "t", .schema = load.schema, .key = {0, 1}, .hash_key = {0}, .event_time = kEventTime};
   const auto catalog = std::make_shared<catalog::State>();
@@ -52,10 +72,13 @@ std::vector<SharedPaneSet> sets_for(const Load& load) {
     def.id = 2 + views.size();
     views[ViewId{def.id}] = compile(std::make_shared<catalog::ViewDef>(def), table);
   }
-  std::vector<SharedPaneSet> sets;
+  std::vector<Set> sets;
   const window::Layout empty;
-  for (const auto& [id, set] : LayoutPlanner(empty).revise({views}))
-    sets.push_back(std::make_shared<PaneSet>(from_bytes<PaneSetDef>(set.def)));
+  for (const auto& [id, planned] : LayoutPlanner(empty).revise({views})) {
+    const auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(planned.def));
+    sets.push_back({set, std::make_shared<CompiledPaneSet>(set->def),
+                    load.views[std::to_underlying(planned.views[0]) - 2]});
+  }
   return sets;
 }
 
@@ -76,11 +99,6 @@ struct Totals {
   size_t peak_bytes = 0;
 };
 
-struct Set {
-  SharedPaneSet set;
-  SharedCompiledPaneSet compiled;
-};
-
 // Those of `seconds` that lie in `time`.
 Batch records_within(TimeRange time, std::span<const Batch> seconds) {
   BatchBuilder found(types_of(seconds[0]));
@@ -91,7 +109,7 @@ Batch records_within(TimeRange time, std::span<const Batch> seconds) {
   return found.view();
 }
 
-void scan(std::span<const Set> sets, TimeRange time, const Batch& records, uint32_t shards, Totals& totals) {
+void scan(std::span<Set> sets, TimeRange time, const Batch& records, uint32_t shards, Totals& totals) {
   if (records.rows == 0) return;
   const auto [first, last] = std::ranges::minmax(records.columns[kEventTime].as<int64_t>());
   totals.records += records.rows;
@@ -99,8 +117,8 @@ void scan(std::span<const Set> sets, TimeRange time, const Batch& records, uint3
   evict_caches();
   Duration began = thread_cpu_time();
   std::vector<std::shared_ptr<Filler>> fillers;
-  for (const auto& [set, compiled] : sets)
-    fillers.push_back(std::make_shared<Filler>(compiled, time, cuts_for(*set, time)));
+  for (const Set& set : sets)
+    fillers.push_back(std::make_shared<Filler>(set.compiled, time, cuts_for(*set.set, time)));
   {
     Scan scan(fillers, time, kEventTime, true, kScanBytesMax);
     scan.read(std::make_unique<Arrivals>(records, scan.spec(), TimeRange{timestamp(first), timestamp(last + 1)}));
@@ -108,6 +126,10 @@ void scan(std::span<const Set> sets, TimeRange time, const Batch& records, uint3
       size_t bytes = scan.memory_bytes();
       for (const auto& filler : fillers) bytes += filler->memory_bytes();
       totals.peak_bytes = std::max(totals.peak_bytes, bytes);
+    }
+    for (size_t i = 0; i < sets.size(); ++i) {
+      sets[i].time += scan.cost_of(i).total;
+      sets[i].bytes = std::max(sets[i].bytes, fillers[i]->memory_bytes());
     }
   }
   totals.scanning += thread_cpu_time() - began;
@@ -134,9 +156,9 @@ void print(std::string_view name, const Totals& totals) {
 
 void run(std::string_view name, const Size& size) {
   const Load load = make_load(name, size);
-  std::vector<Set> sets;
-  for (const SharedPaneSet& set : sets_for(load)) sets.emplace_back(set, std::make_shared<CompiledPaneSet>(set->def));
+  std::vector<Set> sets = sets_for(load);
 
+  const Stopwatch stopwatch;
   Totals bases;
   Totals deltas;
   const std::span arrivals = load.arrivals;
@@ -157,6 +179,11 @@ void run(std::string_view name, const Size& size) {
              sets.size());
   print("base", bases);
   print("delta", deltas);
+  std::ranges::sort(sets, std::greater(), &Set::time);
+  for (const Set& set : sets | std::views::take(size.top)) {
+    fmt::print("  {:7.1f} ms {:6} kB, {} classes, {} states: {}\n", set.time / 1.0ms, set.bytes / 1000,
+               set.set->def.classes.count, set.set->def.states.size(), set.first_view);
+  }
   std::fflush(stdout);
 }
 
@@ -174,7 +201,7 @@ int main(int count, char** arguments) try {
     };
     if (!take("rate=", size.records_per_second) && !take("seconds=", size.seconds) &&
         !take("views=", size.views) && !take("seed=", size.seed) && !take("scan=", size.seconds_per_scan) &&
-        !take("repeats=", size.repeats) && !take("only=", size.only))
+        !take("repeats=", size.repeats) && !take("only=", size.only) && !take("top=", size.top))
       names.push_back(word);
   }
   for (const std::string& name : names.empty() ? load_names() : names) run(name, size);

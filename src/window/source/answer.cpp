@@ -309,9 +309,9 @@ std::shared_ptr<const Origin> newest_base(RecentScans& scans, const PullPanes& r
   for (const PanesWanted& wanted : request.sets) {
     for (const SharedPart& part : scans.of(request.terms.table, wanted.set).parts) {
       const TimeRange time = part->pass.range;
+      const auto reaches = [time](TimeRange range) { return !is_empty(intersection(time, range)); };
       if (part->origin == newest || !is_base(*part) ||
-          !(time.overlaps(wanted.range) || wanted.held.stale.overlaps(time) ||
-            (wanted.open && time.overlaps(wanted.open->slice))))
+          !(reaches(wanted.range) || wanted.held.stale.overlaps(time) || (wanted.open && reaches(wanted.open->slice))))
         continue;
       if (part->origin->leads_to(latest, time) && (!newest || newest->leads_to(*part->origin, {.end = kBeginningOfTime})))
         newest = part->origin;

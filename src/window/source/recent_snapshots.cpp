@@ -74,12 +74,13 @@ RecentSnapshots::SharedTaken RecentSnapshots::choose(const PullPanes& request, M
     if (will_do(*meeting->taken, *latest, request)) return use(meeting->taken);
   }
   if (request.terms.level.confirmed) return use(std::move(latest));
-  const Instant oldest = latest->at - age_max(request);
+  const Duration age = age_max(request);
   const auto first = std::ranges::find_if(kept_, [&](const Kept& kept) {
     const Taken& taken = *kept.taken;
     if (scanned != nullptr && !scanned->leads_to(*taken.origin, {.end = kBeginningOfTime})) return false;
     // A base takes a while, and shards that come meanwhile should need no delta on top of it.
-    return (taken.at > oldest || taken.origin.get() == scanned) && will_do(taken, *latest, request);
+    const bool is_scanned = taken.origin.get() == scanned && age >= kKeptFor;
+    return (taken.at > latest->at - age || is_scanned) && will_do(taken, *latest, request);
   });
   return use(first != kept_.end() ? first->taken : std::move(latest));
 }

@@ -185,7 +185,14 @@ class LeaderPanes : public ClusterTest {
     }
     Totals found = merger.totals;
     found.insert(merger.tail.begin(), merger.tail.end());
-    EXPECT_TRUE(found == expected);
+    std::vector<Totals::value_type> differing;
+    std::ranges::set_symmetric_difference(found, expected, std::back_inserter(differing));
+    for (const auto& [cell, totals] : differing) {
+      ADD_FAILURE() << fmt::format("{} {} records in district {} at {} s; sealed to {} s and read to {} s",
+                                   expected[cell] == totals ? "expected" : "found", totals.first, cell.second,
+                                   (cell.first - kBegin) / 1s, (merger.sealed_through - kBegin) / 1s,
+                                   (merger.read_through() - kBegin) / 1s);
+    }
   }
 
   static std::vector<Merger> mergers_of(uint32_t count) {
