@@ -44,7 +44,7 @@ class LeaderPanes : public ClusterTest {
 
   void form_with_set(size_t count = 3, uint64_t seed = 1) {
     form(count, seed, {.lateness = kLateness, .allowed_lateness = std::nullopt});
-    // Only a table with a view has a read mark. This one has no panes, so no real merger pulls.
+    // Only a table with a view is sealed. This one has no panes, so no real merger pulls.
     const expr::Expr varies = expr::call("<=", {col("window_start"), col("ts")});
     create({.window = {1h, 1h}, .terms = {{varies, [](auto&&...) { return true; }}}});
     using enum expr::State::Kind;
@@ -185,7 +185,14 @@ class LeaderPanes : public ClusterTest {
     }
     Totals found = merger.totals;
     found.insert(merger.tail.begin(), merger.tail.end());
-    EXPECT_TRUE(found == expected);
+    std::vector<Totals::value_type> differing;
+    std::ranges::set_symmetric_difference(found, expected, std::back_inserter(differing));
+    for (const auto& [cell, totals] : differing) {
+      ADD_FAILURE() << fmt::format("{} {} records in district {} at {} s; sealed to {} s and read to {} s",
+                                   expected[cell] == totals ? "expected" : "found", totals.first, cell.second,
+                                   (cell.first - kBegin) / 1s, (merger.sealed_through - kBegin) / 1s,
+                                   (merger.read_through() - kBegin) / 1s);
+    }
   }
 
   static std::vector<Merger> mergers_of(uint32_t count) {
@@ -200,6 +207,8 @@ class LeaderPanes : public ClusterTest {
   }
 
   SharedPaneSet set;
+  Timestamp read_mark() const { return marks.seal() + kLateness - kPane; }
+
   partition::ClockState marks;
   int64_t meters = 0;
 };
@@ -224,7 +233,7 @@ TEST_P(RandomLeaderPanes, AddUpToJustTheirRecords) {
     } else if (action < 8) {
       correct_one_within({time, time + 10s});
     } else if (action < 12) {
-      read_slice(merger, marks.read_mark - panes(2));
+      read_slice(merger, read_mark() - panes(2));
     } else if (action < 15) {
       follow(merger, marks.seal() - panes(1));
     } else if (action < 18) {
@@ -253,9 +262,9 @@ TEST_F(LeaderPanes, AreScannedOnceForAllShardsAndASealReadsOnlyStragglers) {
   std::vector<Merger> mergers = mergers_of(4);
   write_within({kBegin, kBegin + kLateness}, 300);
   move_seal_to(kBegin);
-  for (Merger& merger : mergers) read_slice(merger, marks.read_mark);
-  ASSERT_EQ(marks.read_mark, kBegin + 25s);
-  EXPECT_EQ(scanned(), count_before(marks.read_mark));
+  for (Merger& merger : mergers) read_slice(merger, read_mark());
+  ASSERT_EQ(read_mark(), kBegin + 25s);
+  EXPECT_EQ(scanned(), count_before(read_mark()));
 
   const int64_t before = scanned();
   write_within({kBegin, kBegin + 20s}, 40);
@@ -275,13 +284,13 @@ TEST_F(LeaderPanes, WaitForAShardThatLagsBehindTheSeal) {
   for (Timestamp time = kBegin; time < kBegin + 50s; time += kPane, world->run_for(2s)) {
     write_within({time, time + kLateness}, 100);
     move_seal_to(time);
-    read_slice(mergers[0], marks.read_mark);
+    read_slice(mergers[0], read_mark());
     follow(mergers[0], marks.seal());
     correct_one_within({kBegin, marks.seal()});
   }
   const int64_t before = scanned();
   follow(mergers[1], marks.seal());
-  read_slice(mergers[1], marks.read_mark);
+  read_slice(mergers[1], read_mark());
   EXPECT_EQ(scanned(), before);
   expect_all_records(mergers[1]);
 
