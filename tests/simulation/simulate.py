@@ -40,7 +40,7 @@ RARE_PATHS = """
     raft_small_states_damaged_total raft_snapshots_failed_total raft_snapshots_installed_total
     rpc_detours_total struck_at_acknowledgement struck_at_catch_up struck_at_election struck_at_flush
     struck_at_merge struck_at_retention struck_at_schema_change subscribers_stalled subscriptions_resumed
-    window_panes_pulled_again_total window_recomputations_total windows_incomplete windows_restated
+    window_changes_scanned_total window_recomputations_total windows_incomplete windows_restated
     writes_torn_on_all_nodes drains drains_undone moves_back_to_former_nodes newcomers_outlived nodes_added
     nodes_removed returns_to_an_old_machine writes_by_an_old_catalog
     deposed_leaders_with_a_forgetful_follower window_saved_reads_total saved_by_a_longer_retention

@@ -3,6 +3,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "base/retired.h"
 #include "window/definition/context.h"
 #include "window/definition/shard.h"
 #include "window/panes/pane_store.h"
@@ -10,15 +11,11 @@
 
 namespace millrace::window {
 
-// Says which of one leader's open panes a merger has been sent: see LocalPanes.
+// By this, a leader of 0.5.1 knew which open panes it had sent a merger.
 struct Receipt {
-  partition::PartitionId partition;  // The first of those whose records they hold.
+  partition::PartitionId partition;
   uint64_t series;
   uint64_t parts;
-  Since<8> since_8;
-  // A digest of where each partition last corrected or rejoined those records. Unlike `series`, it is the
-  // same whichever leader or cache entry has read them.
-  std::optional<uint64_t> corrections;
 };
 
 // How far sealed panes have taken in one partition's changes. It means the same on every replica.
@@ -86,7 +83,7 @@ struct DimensionStamp {
   uint64_t before_begin = 0;
   uint64_t before_end = 0;
   uint64_t any_time = 0;
-  bool is_mixed = false;  // With a refresh: some of its panes were read under another state.
+  bool is_mixed = false;  // Some of its panes were read under another state.
   Since<8> since_8;
   // A digest of the small dimensions' rows before the range's end, if every partition has the same.
   uint64_t versions = 0;
@@ -181,7 +178,7 @@ struct PanesWanted {
   PaneSetId set;
   Bytes def;  // Its PaneSetDef. Empty unless the node has said that it does not know it.
   TimeRange range;
-  std::vector<Receipt> receipts;  // What they cover is left out, if the leader still has it.
+  Retired<std::vector<Receipt>, 8> receipts;
   // It serves a view of a user who is no administrator of the table.
   bool is_unprivileged = false;
   HeldPanes held;  // With a seal, whose `range` may then be empty.
@@ -212,19 +209,17 @@ struct PanesFound {
     processor_time += other.processor_time;
     if (is_too_much) return;
     std::ranges::move(other.panes, std::back_inserter(panes));
-    std::ranges::copy(other.receipts, std::back_inserter(receipts));
-    receipts_honoured += other.receipts_honoured;
     changes.add(std::move(other.changes));
     open.add(std::move(other.open));
   }
 
   std::vector<PackedPane> panes;
-  uint32_t receipts_honoured = 0;
-  std::vector<Receipt> receipts;  // For these panes and those left out, if they are open.
+  Retired<uint32_t, 8> receipts_honoured;
+  Retired<std::vector<Receipt>, 8> receipts;
   bool is_too_much = false;       // For the memory of a node on the way. There are then no panes.
   std::optional<Error> error;     // With that, if it is rather that the set cannot run on such a node.
   bool is_slow = false;           // Or that others should not wait for it. Ask again apart.
-  ChangesFound changes;           // With a seal. A refresh has only the positions of its snapshot.
+  ChangesFound changes;           // With a seal.
   bool is_suspended = false;      // With is_too_much, if it is rather for lack of processors.
   Duration processor_time{};      // That the set has taken on the leaders, and no merger has been told of.
   Since<8> since_8;
@@ -234,9 +229,9 @@ struct PanesFound {
 // What all the sets of a pull have in common.
 struct PullTerms {
   enum class Purpose : uint8_t {
-    kSeal,     // The ranges are behind the seal. Leaders keep the panes a while, for the other shards.
-    kRefresh,  // The ranges are endless. Leaders keep the panes, and go on adding to them.
-    kOnce,     // Leaders keep nothing.
+    kSeal,     // A merger's. Leaders keep the panes a while, for the other shards.
+    kRefresh,  // A merger of 0.5.1 asks for all open panes. Each set is then too much.
+    kOnce,     // A reader's. Leaders keep nothing.
   };
 
   partition::TableId table;
@@ -244,12 +239,11 @@ struct PullTerms {
   Shard shard;
   partition::ReadLevel level;
   Priority priority = Priority::kPane;
-  Duration age_max{};  // A refresh may lack the records that are younger than this.
-  std::vector<PaneSetId>
-      kept_sets;           // With a refresh: all that the merger has, in order. Others need no filling.
+  Duration age_max{};  // Unless it is zero, the answer may lack only the records that are younger than this.
+  Retired<std::vector<PaneSetId>, 8> kept_sets;
   bool is_apart = false;   // The pull is of one set, whose expressions may take any time.
-  uint32_t last_loss = 0;  // That the merger knows of. Leaders keep no panes across one.
-  std::optional<ChangePositions> as_of;  // With kOnce: see KeptSnapshots.
+  uint32_t last_loss = 0;  // That the merger knows of. Leaders of 0.5.1 keep no panes across one.
+  std::optional<ChangePositions> as_of;  // With kOnce: see RecentSnapshots::go_back().
   Since<7> since_7;
   // If it is confirmed, leaders wait a moment for the other shards' pulls, and answer all from one snapshot.
   bool together = false;
@@ -257,8 +251,6 @@ struct PullTerms {
   uint64_t sliced_read = 0;
   Since<8> since_8;
   std::vector<NamedVersion> versions;  // With that.
-  // With kSeal: those of a recent refresh. Leaders that still have its snapshots answer from them.
-  std::optional<ChangePositions> refreshed_at;
   std::optional<Cut> at;  // With kOnce and `as_of`: the very snapshots, since open panes are to be read.
 };
 

@@ -85,7 +85,7 @@ class Collector {
       if (std::ranges::binary_search(asked, id) || (from_ == From::kLeaders && table->is_held_by(node, id)))
         message.partitions.push_back(id);
     }
-    for (const auto& [set, range, receipts, is_unprivileged, held, changes, open] : request_.sets) {
+    for (const auto& [set, range, is_unprivileged, held, changes, open] : request_.sets) {
       const bool is_new = request_.terms.purpose == PullTerms::Purpose::kOnce;
       PanesWanted& wanted = message.sets.emplace_back(set->id, is_new ? set->encoded : Bytes(), range);
       wanted.is_unprivileged = is_unprivileged;
@@ -96,9 +96,6 @@ class Collector {
           wanted.held.positions.insert(*position);
       }
       if (open) wanted.open = narrowed(*open, message.partitions);
-      std::ranges::copy_if(receipts, std::back_inserter(wanted.receipts), [&](const Receipt& receipt) {
-        return std::ranges::binary_search(message.partitions, receipt.partition);
-      });
     }
     return message;
   }
@@ -177,16 +174,6 @@ void count_arrival(Metrics& metrics, std::string_view how, const Pulled& pulled)
   metrics[fmt::format("window_bytes_{}_total", how)] += bytes_of(pulled.sets);
 }
 
-Task<Pulled> pull_once(const Context& context, const Pull& request, std::vector<PartitionId> partitions,
-                       Duration patience) {
-  const bool is_flat = context.router.branches(*context.router.table(request.terms.table)).is_flat();
-  Collector collector(context, request, std::move(partitions),
-                      is_flat ? Collector::From::kLeaders : Collector::From::kGatherers);
-  Pulled pulled = co_await collector.collect(patience);
-  count_arrival(context.runtime.metrics(), "merged", pulled);
-  co_return pulled;
-}
-
 }  // namespace
 
 std::vector<PackedPane> combined(SharedPaneSet set, std::span<const PackedPane> parts) {
@@ -218,28 +205,11 @@ void fit_in_message(std::span<PanesFound> sets) {
 
 Task<Pulled> pull(const Context& context, Pull request, std::vector<PartitionId> partitions,
                   Duration patience) {
-  Pulled pulled = co_await pull_once(context, request, partitions, patience);
-  const auto is_mixed = [&](size_t set) {
-    const uint32_t honoured = pulled.sets[set].receipts_honoured;
-    return honoured > 0 && honoured < request.sets[set].receipts.size();
-  };
-  std::vector<size_t> mixed;
-  Pull whole{request.terms};
-  for (size_t set = 0; set < request.sets.size(); ++set) {
-    if (!is_mixed(set)) continue;
-    mixed.push_back(set);
-    whole.sets.emplace_back(request.sets[set]).receipts.clear();
-  }
-  if (mixed.empty()) co_return pulled;
-
-  // What one leader sent before cannot be taken out of the sum, so all send theirs again, from memory.
-  ++context.runtime.metrics()["window_panes_pulled_again_total"];
-  Pulled again = co_await pull_once(context, whole, without(partitions, pulled.missing), patience);
-  for (size_t i = 0; i < mixed.size(); ++i) pulled.sets[mixed[i]] = std::move(again.sets[i]);
-  pulled.missing.insert(pulled.missing.end(), again.missing.begin(), again.missing.end());
-  std::ranges::sort(pulled.missing);
-  pulled.cutoff = std::max(pulled.cutoff, again.cutoff);
-  pulled.is_consistent &= again.is_consistent;
+  const bool is_flat = context.router.branches(*context.router.table(request.terms.table)).is_flat();
+  Collector collector(context, request, std::move(partitions),
+                      is_flat ? Collector::From::kLeaders : Collector::From::kGatherers);
+  Pulled pulled = co_await collector.collect(patience);
+  count_arrival(context.runtime.metrics(), "merged", pulled);
   co_return pulled;
 }
 

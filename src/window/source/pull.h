@@ -9,7 +9,6 @@ struct Pull {
   struct Set {
     SharedPaneSet set;
     TimeRange range;
-    std::vector<Receipt> receipts;
     bool is_unprivileged = false;  // These are as in PanesWanted.
     HeldPanes held;
     std::optional<ChangesWanted> changes;
@@ -21,9 +20,7 @@ struct Pull {
 };
 
 struct Pulled {
-  // For each set asked for. If it honours all of that set's receipts it adds to what they cover, and
-  // otherwise it honours none.
-  std::vector<PanesFound> sets;
+  std::vector<PanesFound> sets;  // For each set asked for.
   std::vector<partition::PartitionId> missing;  // In order.
   Timestamp cutoff = kBeginningOfTime;          // See PullPanes.
   bool is_consistent = true;

@@ -36,23 +36,6 @@ TEST_F(Faults, AFollowerFinishesALongWindowWithoutScanningItAgain) {
   EXPECT_EQ(merger_of(view.def), merger);
 }
 
-TEST_F(Faults, ARefreshThatOvertakesASealLeavesItNothingToReadAgain) {
-  form(1);
-  const ModelView model{.window = {10s, 10s}};
-  write(std::vector<Record>{{1, kStart - 25s}, {2, kStart - 24s}, {1, kStart - 15s}}, {});
-  const PullTerms refresh{table->id, PullTerms::Purpose::kRefresh};
-  pull_from_first(model, refresh, {.begin = kStart - 30s});
-  write(std::vector<Record>{{2, kStart - 14s}}, {});
-  pull_from_first(model, refresh, {.begin = kStart - 20s});
-
-  const int64_t scanned = metric("window_records_scanned_total");
-  const PanesFound sealed =
-      pull_from_first(model, {table->id, PullTerms::Purpose::kSeal}, {kStart - 30s, kStart - 20s});
-  ASSERT_EQ(sealed.panes.size(), 1);
-  EXPECT_EQ(sealed.panes[0].records, 2);
-  EXPECT_EQ(metric("window_records_scanned_total"), scanned);
-}
-
 class Restarts : public ClusterTest {
  protected:
   // Returns how many records were read to catch up. `while_down` may tamper with each disk.

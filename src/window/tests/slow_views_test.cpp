@@ -107,11 +107,11 @@ TEST_F(SlowViews, ALeaderGivesASlowSetOnlyApart) {
   form(1);
   const ModelView model{.window = {10s, 10s}, .terms = {laborious_term(8 << 20)}};
   write(std::vector<Record>{{1, kStart - 15s}}, {});
-  for (const PullTerms::Purpose purpose : {PullTerms::Purpose::kOnce, PullTerms::Purpose::kRefresh}) {
+  for (const PullTerms::Purpose purpose : {PullTerms::Purpose::kOnce, PullTerms::Purpose::kSeal}) {
     PullTerms terms{table->id, purpose};
-    EXPECT_TRUE(pull_from_first(model, terms, {.begin = kStart - 20s}).is_slow);
+    EXPECT_TRUE(pull_from_first(model, terms, {kStart - 20s, kStart}).is_slow);
     terms.is_apart = true;
-    EXPECT_EQ(pull_from_first(model, terms, {.begin = kStart - 20s}).panes.size(), 1);
+    EXPECT_EQ(pull_from_first(model, terms, {kStart - 20s, kStart}).panes.size(), 1);
   }
 }
 
