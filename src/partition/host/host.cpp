@@ -265,10 +265,6 @@ std::shared_ptr<ShardGroup> Host::shard_group(TableId table, uint32_t index) con
   return found->second->shard_groups()[index];
 }
 
-void Host::keep_in_memory(TableId table, Timestamp time) {
-  if (const auto found = tables_.find(table); found != tables_.end()) found->second->keep_in_memory(time);
-}
-
 std::shared_ptr<void> Host::yield_to_finals(FeedScheduler::FinalsAreLate are_late) {
   finals_are_late_ = std::move(are_late);
   return on_release([this] { finals_are_late_ = nullptr; });

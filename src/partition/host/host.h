@@ -73,9 +73,6 @@ class Host {
   // Whether a read or the log's write is overdue, and others now lead all of the table's partitions.
   bool has_handed_over_for_its_disk(TableId table) const;
   std::vector<Slowdown> slowdowns(TableId table) const { return admission_queue_.slowdowns(table); }
-  // Puts off the flushing of records from `time` on for a while, unless memory or the log needs their room.
-  // It lapses unless it is repeated every second or two.
-  void keep_in_memory(TableId table, Timestamp time);
   // Feeds with a backlog give way to finals that `are_late`, until the result is destroyed.
   [[nodiscard]] std::shared_ptr<void> yield_to_finals(FeedScheduler::FinalsAreLate are_late);
 

@@ -299,22 +299,13 @@ Task<> HostedTable::follow_clock() {
       watermarks.emplace_back(now, *watermark);
     }
     const Timestamp settled_before = context_.settled_before;
-    for (; !watermarks.empty() && has_settled(watermarks.front().first, watermarks.front().second);
+    for (; !watermarks.empty() && now - watermarks.front().first >= kSettleDelay;
          watermarks.pop_front()) {
       context_.settled_before = watermarks.front().second;
     }
     if (context_.settled_before == settled_before) continue;
     for (const auto& [id, replica] : replicas_) replica->follow_settling();
   }
-}
-
-bool HostedTable::has_settled(Instant heard_at, Timestamp watermark) const {
-  constexpr Duration kKeptForMax = 30s;
-  constexpr Duration kKeepingLapsesAfter = 3s;
-  const Instant now = context_.runtime.now();
-  const auto [asked_at, time] = kept_from_;
-  const bool is_kept = now - asked_at < kKeepingLapsesAfter && floor_to(watermark, lsm::kSliceWidth) > time;
-  return now - heard_at >= (is_kept ? kKeptForMax : kSettleDelay);
 }
 
 const std::shared_ptr<TableMetrics>& HostedTable::metrics(TableId id) {

@@ -48,7 +48,6 @@ class HostedTable {
   void follow_dimensions(ColocatedDimensions colocated, std::shared_ptr<DimensionPool> pool);
   // For a small dimension: the tables whose closed time is closed for it too.
   void follow_closing_tables(std::vector<TablePtr> tables);
-  void keep_in_memory(Timestamp time) { kept_from_ = {context_.runtime.now(), time}; }
   void destroy(lsm::TrashBatch& trash);
 
   Task<WriteRows::Reply> write(WriteRows request, const Address& sender, bool is_trusted);
@@ -67,7 +66,6 @@ class HostedTable {
   Task<> record_changes(Views& views);
   Timestamp expiring_before() const;
   NodeReport describe() const;
-  bool has_settled(Instant heard_at, Timestamp watermark) const;
   bool may_rest() const;
   void set_resting(bool rests);
   Task<> follow_clock();
@@ -86,7 +84,6 @@ class HostedTable {
   Replicas replicas_;
   std::shared_ptr<ClockReplica> clock_replica_;
   std::vector<std::shared_ptr<ShardGroup>> shard_groups_;
-  std::pair<Instant, Timestamp> kept_from_{{}, kEndOfTime};  // With when that was asked for.
   bool rests_ = false;
   size_t dimension_bytes_ = SIZE_MAX;  // If it is a small dimension: about what it has, or more.
   std::vector<TablePtr> closing_tables_;
