@@ -13,14 +13,15 @@ function(millrace_order name prefix)
   add_dependencies(check_order check_order_of_${name})
 endfunction()
 
-# millrace_layer(NAME [USES target...] [TEST_USES target...] [TEST_PROCESSES count] [ORDER folder...]
-#                [PRECOMPILE header...] [TEST_PRECOMPILE header...])
+# millrace_layer(NAME [USES target...] [TEST_USES target...] [TEST_PROCESSES count] [LONG_TESTS filter...]
+#                [ORDER folder...] [PRECOMPILE header...] [TEST_PRECOMPILE header...])
 #
 # Builds the current folder's sources as the library millrace_NAME, and its tests/ as the program NAME_test.
+# Each of LONG_TESTS gets a process of its own, which starts before the others.
 # ORDER lists its subfolders, each of which may include only those before it: see check_order.cmake.
 # PRECOMPILE lists the headers of earlier layers that many of its sources include, which are then parsed once.
 function(millrace_layer name)
-  cmake_parse_arguments(ARG "" "TEST_PROCESSES" "USES;TEST_USES;ORDER;PRECOMPILE;TEST_PRECOMPILE" ${ARGN})
+  cmake_parse_arguments(ARG "" "TEST_PROCESSES" "USES;TEST_USES;LONG_TESTS;ORDER;PRECOMPILE;TEST_PRECOMPILE" ${ARGN})
   if(ARG_ORDER)
     millrace_order(${name} ${name}/ ${ARG_ORDER})
   endif()
@@ -42,8 +43,15 @@ function(millrace_layer name)
       set(ARG_TEST_PROCESSES 1)
     endif()
     math(EXPR last "${ARG_TEST_PROCESSES} - 1")
+    foreach(filter IN LISTS ARG_LONG_TESTS)
+      add_test(NAME ${name}.${filter} COMMAND ${name}_test --gtest_filter=${filter}
+               WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+      set_tests_properties(${name}.${filter} PROPERTIES COST 1000000 FAIL_REGULAR_EXPRESSION "Running 0 tests")
+    endforeach()
+    list(JOIN ARG_LONG_TESTS ":" long_tests)
     foreach(part RANGE ${last})
-      add_test(NAME ${name}.${part} COMMAND ${name}_test WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+      add_test(NAME ${name}.${part} COMMAND ${name}_test --gtest_filter=-${long_tests}
+               WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
       set_tests_properties(${name}.${part} PROPERTIES
                            ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARG_TEST_PROCESSES};GTEST_SHARD_INDEX=${part}")
     endforeach()

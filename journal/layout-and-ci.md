@@ -47,3 +47,14 @@ The checks need about 45,000 CPU-seconds from a cold cache, so 32 cores cannot d
 One whole run took 27 minutes with a cache that was warm but for those releases. The cluster tests took 17 of them.
 
 A longer stage exposed tests whose retention was a fixed length, while their records were dated from the start of the run. They now ask `retention_from()` for the length.
+
+## A slow machine timed out
+
+On a machine where every stage took about twice as long, the checks took 66 minutes and 87,000 CPU-seconds, and failed: the simulation of 200 nodes took 1,418 s under the sanitizers, and its process passed the 1,800 s allowed for a hang.
+The two longest tests now have processes of their own, which start first, and a hang is 3,600 s. These were measured on two large sources, in CPU-seconds:
+
+| option | before | after | |
+|---|--:|--:|---|
+| Huge pages for the compiler (`glibc.malloc.hugetlb=1`) | 17.9 | 14.4 | Taken. Preloading jemalloc gave 15.0 |
+| The sanitizers at `-O0`, `-Og`, with calls for checks, or with traps | 36.3 | 23.1, 33.8, 33.4, 35.6 | Only `-O0` gains, and its tests would run far longer |
+| clang-tidy without `modernize-use-using`, which its profile blames for 70% | 3.5 | 3.9 | That time is the map of parents, which the next check then builds |

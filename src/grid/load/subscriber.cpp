@@ -5,6 +5,8 @@ namespace {
 
 // A node sends progress at least every 2 s.
 constexpr Duration kSilenceMax = 2500ms;
+// A revision of a view has a message for each of its open windows.
+constexpr Duration kOneRevisionWithin = 500ms;
 
 // The place of the aggregate in which a view shows how many probes it has counted, if any does.
 std::optional<size_t> probe_counter(const Query& query) {
@@ -81,6 +83,7 @@ void Subscriber::on_message(simdjson::dom::element message) {
   const auto rows = static_cast<int64_t>(message["rows"].get_array().size());
   if (status == "provisional" || status == "incomplete") {
     listener_.provisional_rows += rows;
+    on_revision(stream, message);
   } else {
     listener_.final_rows += rows;
     if (status != "final" && !(has_late && status == "restated"))
@@ -91,6 +94,36 @@ void Subscriber::on_message(simdjson::dom::element message) {
     stream.cursor = cursor;
 }
 
+void Subscriber::on_revision(Stream& stream, simdjson::dom::element message) {
+  const WorkloadOptions& workload = target_.workload.options();
+  if (!message["more"].get_bool().value()) ++listener_.revisions;
+  if (!stream.revised_at || now() - *stream.revised_at > kOneRevisionWithin) {
+    if (stream.revised_at && now() < target_.pace.due(workload.end))
+      listener_.revision_gaps.add(*stream.revised_at, now());
+    stream.revised_at = now();
+  }
+  // The final bounds them only while records are added and none changes, and if HAVING hides none of its
+  // rows.
+  const int64_t end = time_of(message["window_end"]);
+  const Query& query = stream.finals.query;
+  if (!listener_.keeps_finals || workload.hub || query.having || !stream.finals.sampled(end)) return;
+  Answer rows;
+  std::vector<GroupKey> removed;
+  read_rows(stream, message, rows, removed);
+  stream.provisional[end].patch(rows, removed, query.aggregates.size());
+}
+
+void Subscriber::check_provisional(Stream& stream, int64_t end, const Answer& final_rows) {
+  const auto last = stream.provisional.extract(end);
+  if (!last) return;
+  listener_.provisional_rows_checked += std::ssize(last.mapped().keys);
+  const std::string fault = excess(last.mapped(), {.query = stream.finals.query}, {}, final_rows);
+  if (!fault.empty()) {
+    listener_.wrong.add(fmt::format("{}, window ending {}: in its last revision, {}", stream.finals.view,
+                                    time_text(end), fault));
+  }
+}
+
 void Subscriber::on_final(Stream& stream, simdjson::dom::element message) {
   const int64_t end = time_of(message["window_end"]);
   const auto complain = [&](std::string_view what) {
@@ -98,7 +131,8 @@ void Subscriber::on_final(Stream& stream, simdjson::dom::element message) {
   };
   const bool is_probed = target_.workload.probe_rounds() > 0 && end == target_.workload.options().begin &&
                          probe_counter(stream.finals.query);
-  if (listener_.keeps_finals && (stream.finals.sampled(end) || is_probed)) read_rows(stream, message);
+  if (listener_.keeps_finals && (stream.finals.sampled(end) || is_probed))
+    read_rows(stream, message, stream.partial, stream.removed);
   if (message["more"].get_bool().value()) return;
 
   if (end - time_of(message["window_start"]) != stream.finals.query.size) complain("it has the wrong start");
@@ -112,6 +146,7 @@ void Subscriber::on_final(Stream& stream, simdjson::dom::element message) {
   Answer rows = std::exchange(stream.partial, {});
   const std::vector<GroupKey> removed = std::exchange(stream.removed, {});
   if (is_probed) time_probes(stream, rows);
+  check_provisional(stream, end, rows);
   if (follows_changes_ && !message["whole"].get_bool().value()) {
     stream.finals.by_end[end].patch(rows, removed, stream.finals.query.aggregates.size());
   } else if (listener_.keeps_finals) {
@@ -132,7 +167,8 @@ void Subscriber::on_changed(Stream& stream, simdjson::dom::element message) {
     stream.finals.changed.insert(end);
 }
 
-void Subscriber::read_rows(Stream& stream, simdjson::dom::element message) {
+void Subscriber::read_rows(const Stream& stream, simdjson::dom::element message, Answer& rows,
+                           std::vector<GroupKey>& removed) {
   const std::string_view start = message["window_start"];
   const std::string_view end = message["window_end"];
   std::vector<simdjson::dom::element> cells;
@@ -150,10 +186,9 @@ void Subscriber::read_rows(Stream& stream, simdjson::dom::element message) {
     return std::span(cells);
   };
   const Query& query = stream.finals.query;
-  for (const simdjson::dom::element row : message["rows"].get_array())
-    stream.partial.add_row(query, cells_of(row));
+  for (const simdjson::dom::element row : message["rows"].get_array()) rows.add_row(query, cells_of(row));
   for (const simdjson::dom::element row : message["removed"].get_array())
-    stream.removed.push_back(key_of(query, cells_of(row)));
+    removed.push_back(key_of(query, cells_of(row)));
 }
 
 void Subscriber::time_probes(Stream& stream, const Answer& rows) {

@@ -15,9 +15,13 @@ struct Listener {
   // From when a probe was due to be sent until it was counted: under emit=changes, and otherwise.
   Delays& restated;
   Delays& restated_whole;
+  // Between two revisions of a view, until the load ends.
+  Delays& revision_gaps;
   bool keeps_finals = true;
   std::atomic<int64_t> final_rows = 0;
   std::atomic<int64_t> provisional_rows = 0;
+  std::atomic<int64_t> revisions = 0;  // Of one window each.
+  std::atomic<int64_t> provisional_rows_checked = 0;
   std::atomic<int64_t> resumptions = 0;
   std::atomic<Instant> last_restated_at = Instant::min();
 };
@@ -47,13 +51,18 @@ class Subscriber {
     Answer partial;                 // Of a final that comes in several messages.
     std::vector<GroupKey> removed;  // Likewise.
     int64_t probes_counted = 0;
+    std::map<int64_t, Answer> provisional;  // By the ends of the sampled windows that are open.
+    std::optional<Instant> revised_at;
   };
 
   std::string url() const;
   void on_message(simdjson::dom::element message);
+  void on_revision(Stream& stream, simdjson::dom::element message);
+  void check_provisional(Stream& stream, int64_t end, const Answer& final_rows);
   void on_final(Stream& stream, simdjson::dom::element message);
   void on_changed(Stream& stream, simdjson::dom::element message);
-  void read_rows(Stream& stream, simdjson::dom::element message);
+  void read_rows(const Stream& stream, simdjson::dom::element message, Answer& rows,
+                 std::vector<GroupKey>& removed);
   void time_probes(Stream& stream, const Answer& rows);
   void advance(Stream& stream, int64_t final_through);
 

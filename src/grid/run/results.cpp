@@ -78,15 +78,20 @@ void add_cpu(FigureList& list, const Results& results) {
   list.add("load_cpu_seconds", results.load_cpu_seconds, 1);
 }
 
+double total_of(const Results& results, std::initializer_list<std::string_view> counters) {
+  double sum = 0;
+  for (const auto& [name, value] : results.metrics) {
+    for (const std::string_view counter : counters)
+      sum += name.starts_with(fmt::format("millrace_{}_total", counter)) ? value : 0;
+  }
+  return sum;
+}
+
 void add_traffic(FigureList& list, const Results& results) {
   const auto per_record = [&](std::initializer_list<std::string_view> counters) {
-    double sum = 0;
-    for (const auto& [name, value] : results.metrics) {
-      for (const std::string_view counter : counters)
-        sum += name.starts_with(fmt::format("millrace_{}_total", counter)) ? value : 0;
-    }
-    return ratio(sum, results.table_records);
+    return ratio(total_of(results, counters), results.table_records);
   };
+  list.add("scans_per_record", per_record({"window_records_scanned", "window_changes_scanned"}), 2);
   list.add("sent_bytes_per_record", per_record({"network_sent_bytes"}), 1);
   list.add("written_bytes_per_record",
            per_record({"log_written_bytes", "lsm_flushed_bytes", "lsm_merged_bytes", "lsm_copied_bytes"}), 1);
@@ -140,11 +145,12 @@ std::string progress_line(const Results& results, const Sample& from, const Samp
   const Delays::Summary finals = results.finals_from_due.summarize(from.at, to.at);
   return fmt::format(
       "{:5.0f} s  {:9.0f} records/s  {:5.2f} cores  ack p99 {:6.1f} ms  {:5} finals, worst {:5.0f} ms  {:5} "
-      "components  {:6} MB",
+      "revisions  {:5} components  {:6} MB",
       in_seconds(to.at - results.start), rate_between(from, to),
       ratio(cpu_between(from, to), in_seconds(to.at - from.at)),
       results.acknowledgements.summarize(from.at, to.at).p99_ms, finals.weight, finals.max_ms,
-      to.storage.components, to.usage.rss_bytes / 1'000'000);
+      results.revision_gaps.summarize(from.at, to.at).weight, to.storage.components,
+      to.usage.rss_bytes / 1'000'000);
 }
 
 std::string timeline_csv(const Results& results) {
@@ -208,6 +214,8 @@ Figures figures_of(const Results& results, const RunOptions& options) {
   }
   list.add("final_rows", results.final_rows);
   list.add("provisional_rows", results.provisional_rows);
+  list.add("revisions", results.revisions);
+  list.add_delays("revision_gap", results.revision_gaps);
   list.add("subscriber_resumptions", results.resumptions);
   if (measures_servers) {
     const Storage& storage = results.settled.storage;
@@ -216,6 +224,7 @@ Figures figures_of(const Results& results, const RunOptions& options) {
     list.add("bytes_per_record",
              storage.components > 0 ? ratio(storage.bytes, storage.records) : std::nan(""), 2);
     add_traffic(list, results);
+    list.add("pane_sets_suspended", total_of(results, {"window_pane_sets_suspended"}));
     list.add("create_views_seconds", results.create_views_seconds, 1);
     list.add("disk_bytes", results.disk_bytes);
     list.add("components", storage.components);
@@ -226,6 +235,7 @@ Figures figures_of(const Results& results, const RunOptions& options) {
   list.add("sample_every", options.sample_every);
   list.add("check_seconds", results.check_seconds, 1);
   list.add("rows_checked", results.verdict.rows_checked);
+  list.add("provisional_rows_checked", results.provisional_rows_checked);
   list.add("windows_checked", results.verdict.windows_checked);
   list.add("windows_wrong", results.wrong_windows.count());
   list.add("outcomes_wrong", results.wrong_outcomes.count());

@@ -39,6 +39,7 @@ struct Results {
   Delays statements;  // The hub's moves, erasures and probes.
   Delays restated;    // As in Listener.
   Delays restated_whole;
+  Delays revision_gaps;
 
   std::vector<double>
       feed_shares;  // Of what each was to send, the part acknowledged when the load was due to end.
@@ -46,6 +47,8 @@ struct Results {
   int64_t table_records = 0;  // Of all shares, without the history.
   int64_t final_rows = 0;
   int64_t provisional_rows = 0;
+  int64_t revisions = 0;
+  int64_t provisional_rows_checked = 0;
   int64_t resumptions = 0;
   int64_t disk_bytes = 0;
   MetricsReader::Values metrics;  // Counters have only the run's increase.

@@ -51,6 +51,7 @@ Run::Run(Site& site, const RunOptions& options, const Workload& workload, std::v
                 .wrong = results_.wrong_windows,
                 .restated = results_.restated,
                 .restated_whole = results_.restated_whole,
+                .revision_gaps = results_.revision_gaps,
                 .keeps_finals = !options.endless} {
   listener_.on_final = [this](int64_t end) {
     if (end > timed_through_ || end <= workload_.options().begin) return;
@@ -377,6 +378,8 @@ void Run::time_finals() {
   results_.sent = ledger_.sent_count();
   results_.final_rows = listener_.final_rows;
   results_.provisional_rows = listener_.provisional_rows;
+  results_.revisions = listener_.revisions;
+  results_.provisional_rows_checked = listener_.provisional_rows_checked;
   results_.resumptions = listener_.resumptions;
 }
 

@@ -452,21 +452,28 @@ Task<RestatePeriod::Reply> HostedTable::restate(RestatePeriod request) {
 Task<ErasureCommand::Reply> HostedTable::answer(ErasureCommand command) {
   const PartitionId partition = command.partition;
   std::optional<ErasureCommand::Answer> answer;
+  // Their caller holds retention, which may be what would make room.
+  const bool cannot_wait = std::holds_alternative<ErasureCommand::Erase>(command.action) ||
+                           std::holds_alternative<ErasureCommand::EraseInvalid>(command.action);
+  const auto is_full = [&] {
+    const auto held = replicas_.find(partition);
+    return cannot_wait && held != replicas_.end() && held->second->group().leading() &&
+           (!context_.scheduler.has_disk_room() || held->second->group().lives_on_reserve());
+  };
+  // A log is also full for a moment when it has outrun the flushes, and then makes room by itself.
+  const auto stays_full = [&] -> Task<bool> {
+    for (int looks = 0; is_full(); co_await sleep(context_.runtime, 50ms)) {
+      if (++looks > 20) co_return true;
+    }
+    co_return false;
+  };
+  const Error refusal(SpillSpace::kDiskFull, "the table's disks are too full for an erasure");
+  if (co_await stays_full()) throw Error(refusal);
   const bool leads = !(co_await read(command.table, {partition}, {.confirmed = true})).served.empty();
   if (Leader* leader = leader_of(command.table, partition); leads && leader != nullptr) {
-    // Their caller holds retention, which may be what would make room.
-    const bool cannot_wait = std::holds_alternative<ErasureCommand::Erase>(command.action) ||
-                             std::holds_alternative<ErasureCommand::EraseInvalid>(command.action);
-    const auto must_refuse = [&] {
-      const auto held = replicas_.find(partition);
-      return cannot_wait && held != replicas_.end() &&
-             (!context_.scheduler.has_disk_room() || held->second->group().lives_on_reserve());
-    };
-    const Error refusal(SpillSpace::kDiskFull, "the table's disks are too full for an erasure");
-    if (must_refuse()) throw Error(refusal);
     const auto outcome = leader->eraser().start(std::move(command.action));
     const auto watch_disks = [&] -> Task<> {
-      while (!must_refuse()) co_await sleep(context_.runtime, 1s);
+      while (!co_await stays_full()) co_await sleep(context_.runtime, 1s);
       outcome.set(std::unexpected(refusal));
     };
     TaskScope watching;
