@@ -38,7 +38,7 @@ The remedy as it was proposed had a gap. A read lowers the total at once, from t
 
 This takes about 110 lines. By itself it left a wrong answer: a total missed an erasure if its source's windows had been offered already, though `erase` named it as lowered ([totals-5](bugs/totals-5-lowered-total-goes-back-up.md)).
 So the first option is used after all, but only for those erasures. The call holds the source's retention anyway, and now keeps that hold until the total is saved.
-An exact rule without any wait would need a second cutoff for saved windows, behind which only savers read. That was not built.
+That still left calls that fail, and overdue windows. [An exact rule](erasures-hold-saved-windows.md) has since replaced both.
 
 ## What 0.5.1 has left
 

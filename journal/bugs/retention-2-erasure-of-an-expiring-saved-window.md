@@ -1,12 +1,11 @@
-# A destination missed an erasure of a saved window that then expired (narrowed)
+# A destination missed an erasure of a saved window that then expired
 
 - **Found by** reading, while fixing [sim-10](sim-10-destination-misses-a-change.md). A test shows it in 0.5.1 too.
 - **How it showed.** A published roll-up by the key has a window whose records went long ago. A key is erased from it while the publication is disabled or failing, and the window passes the roll-up's own retention before that is sent. The destination kept the key's row, and the publication did not stop.
 - **Cause.** Saved windows expire by the clock of their own table, which knew no publication. They waited only for as long as their records were kept.
-- **Fix.** That clock now has a hold for each publication that shows its windows. It announces the windows that are due, and the sender releases them once the destination has the last erasure (`publication/saved_window_hold.h`).
+- **Fix.** That clock now has a hold for each publication that shows its windows, which keeps them all [while it lacks an erasure](../erasures-hold-saved-windows.md).
   After `hold_retention` they go anyway, and the publication stops if an unsent erasure may have changed one. This takes effect at `--finalize`, since a sender of 0.5.1 releases nothing.
 - **Not chosen.** Stopping whenever a changed saved window is gone would stop healthy publications, since steady erasures always meet some window's end. The history of erasures cannot time a hold, since it keeps only three entries.
   A hold that counts in the windows' own times would be used up at once when a monthly view lets go of a month of its source.
-- **What is left.** If erasures keep coming faster than they are delivered, the sender releases the windows after three rounds. They are past their retention by then, but still shown, so the destination can miss an erasure of the last round in them.
-  Waiting for a pause would use up the hold and stop a healthy publication, as in [sim-10c](sim-10c-changes-hold-a-published-table.md). Closing it needs saved windows to stay on disk behind their cutoff, as records do, and every reader of saved windows to know both marks.
-- **Tests.** The three tests of saved windows in `publications/test_expiring_windows.py`, and `SavedWindowsCutoffTest`.
+- **The first fix was not enough.** The sender released due windows after three rounds, so the destination could miss an erasure of the last round. Now new erasures wait for it to catch up.
+- **Tests.** ExpiringWindows.ADestinationGetsEveryErasureThatItsViewHasShown, the three tests of saved windows in `publications/test_expiring_windows.py`, and `SavedWindowsCutoffTest`.

@@ -1,6 +1,7 @@
 #include "erasure/erase.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <list>
 
@@ -11,14 +12,13 @@
 #include "erasure/protocol.h"
 #include "format/print.h"
 #include "lsm/rows/keys.h"
-#include "partition/clock/client.h"
+#include "partition/clock/erasure_hold.h"
 #include "partition/clock/retention_hold.h"
 #include "window/definition/erasures.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/export/compaction.h"
 #include "window/export/frozen_windows.h"
-#include "window/export/source_hold.h"
 
 namespace millrace::erasure {
 namespace {
@@ -29,6 +29,7 @@ using Erase = ErasureCommand::Erase;
 
 constexpr size_t kChunkBytesMax = 1 << 20;
 constexpr Duration kNoticePatience = 1s;
+constexpr Duration kHoldRetryDelay = 200ms;
 
 // Sorted, so that each of a partition's searches is for keys that lie together.
 Batch distinct(const Batch& keys) {
@@ -100,6 +101,7 @@ class Erasure {
 
   Task<std::vector<std::string>> run() {
     if (!rollups_of(*state_, table_->id).empty()) {
+      co_await step([this] { return hold_saved_windows(); });
       judge_by(co_await hold(table_->id));
       co_await step([this] { return judge_rollups(); });
     } else if (table_->options.retention && is_published()) {
@@ -177,9 +179,9 @@ class Erasure {
 
   Task<> finish_in_views(Timestamp earliest) {
     co_await step([this] { return follow_in_views(); });
-    co_await step([this] { return note_totals_with_due_sources(); });
     const bool was_held = co_await release();
     if (!was_held && !rollups_of(*state_, table_->id).empty()) co_await judge_again();
+    co_await release_saved_windows();
     warn_of_frozen(earliest);
     if (!lowered_.empty()) {
       warnings_.push_back(
@@ -200,6 +202,36 @@ class Erasure {
 
   Task<partition::ClockState> hold(partition::TableId table) {
     return holds_.emplace_back(router_, table, "an erasure").take();
+  }
+
+  // All the windows that it can change. Every call takes them in one order, since one may wait for another.
+  Task<> hold_saved_windows() {
+    if (!is_finalized()) co_return;
+    std::set<partition::TableId> tables;
+    for (const auto& [view, saved_in] : rollups_of(*state_, table_->id)) {
+      if (window::shows_erasable_windows(*state_, *view)) tables.insert(saved_in->id);
+    }
+    TaskScope urging;
+    for (const partition::TableId id : tables) {
+      if (saved_holds_.contains(id)) continue;
+      auto hold = std::make_unique<partition::ErasureHold>(router_, id);
+      while (!co_await hold->try_take()) {
+        if (urging.size() == 0) urging.spawn(urge_savers(tables));
+        co_await sleep(context_.runtime(), jittered(context_.runtime(), kHoldRetryDelay));
+      }
+      saved_holds_[id] = std::move(hold);
+    }
+  }
+
+  // They may be pausing, with an earlier erasure unsaved.
+  Task<> urge_savers(std::set<partition::TableId> tables) {
+    try {
+      const uint32_t done = (co_await partition::read_clock(router_, table_->id)).marks.restatements_done();
+      for (const partition::TableId id : tables)
+        co_await window::await_rewriting(router_, context_.catalog, id, {.saved = done, .is_urgent = true});
+    } catch (const Error& error) {
+      spdlog::debug("an erasure cannot urge the roll-ups on for now: {}", error.message());
+    }
   }
 
   // A total follows its source for as long as that has the windows, whether or not the records have expired.
@@ -249,30 +281,6 @@ class Erasure {
     return std::min(erase_.before + 1us, window::first_whole_end(windows, restated_from_));
   }
 
-  // A source's windows wait for its totals to save this erasure, unless they were offered to retention
-  // before. Then only this call holds them, and a total that reads have seen lowered would go back up once
-  // they are gone.
-  Task<> note_totals_with_due_sources() {
-    if (lowered_from_.empty()) co_return;
-    const partition::ClockReading clock = co_await partition::read_clock(router_, table_->id);
-    for (const auto& [total, saved_in] : rollups_of(*state_, table_->id)) {
-      if (!lowered_from_.contains(total->id)) continue;
-      const catalog::Views::Ptr source = catalog::rollup_under(*state_, *total);
-      if (!source) continue;
-      const partition::TablePtr source_saved_in = catalog::saved_windows_of(*state_, source->id);
-      const Timestamp due_before = window::soon_due_before(*source_saved_in, clock);
-      if (due_before <= lowered_from_[total->id]) continue;
-      const Timestamp first_end = co_await window::first_saved_end(router_, source_saved_in->id);
-      if (first_end == kEndOfTime) continue;
-      // The total's first window that has rows to lose needs all of the source's from its start.
-      const TimeRange with_rows =
-          window::Windows(window::window_of(total->plan)).first_ending_after(first_end - 1us);
-      const Timestamp needed_from = std::max(with_rows.begin, lowered_from_[total->id]);
-      if (window::Windows(window::window_of(source->plan)).first_ending_after(needed_from).end < due_before)
-        note_recomputed(*total);
-    }
-  }
-
   // Whether retention has stood still.
   Task<bool> release() {
     if (!recomputed_.empty()) {
@@ -287,6 +295,14 @@ class Erasure {
     };
     for (partition::RetentionHold& one : holds_) co_await unless_dropped(release_one(one));
     co_return has_lasted;
+  }
+
+  Task<> release_saved_windows() {
+    if (saved_holds_.empty()) co_return;
+    const partition::RestatementLog log =
+        (co_await partition::read_clock(router_, table_->id)).marks.restatements;
+    for (const auto& [id, hold] : saved_holds_)
+      co_await unless_dropped(hold->release(std::min(log.last_erasure, log.done)));
   }
 
   void judge_by(partition::ClockState marks) {
@@ -323,7 +339,9 @@ class Erasure {
     const Timestamp computed_from = co_await hold_input(*source);
     const partition::RollupMark* rollup = marks_.rollups.of_view(source->plan_id());
     if (rollup == nullptr) co_return computed_from;
-    const Timestamp first_end = (co_await hold(rollup->saved_in)).retained_from();
+    const auto held = saved_holds_.find(rollup->saved_in);
+    Timestamp first_end = held != saved_holds_.end() ? held->second->cutoff() : kEndOfTime;
+    if (first_end == kEndOfTime) first_end = (co_await hold(rollup->saved_in)).retained_from();
     const window::Windows windows(window::window_of(source->plan));
     co_return std::min(computed_from, window::saved_from(windows, *rollup, first_end));
   }
@@ -381,6 +399,8 @@ class Erasure {
       std::vector<Rollup> rollups = rollups_of(*state_, table_->id);
       std::erase_if(rollups, [&](const Rollup& rollup) { return !seen.insert(rollup.saved_in->id).second; });
       if (rollups.empty()) break;
+      co_await hold_saved_windows();
+      for (const auto& [id, hold] : saved_holds_) hold->note_blanking();
       co_await for_each_index(context_.runtime(), rollups.size(), kPartitionsAtOnce, [&](size_t i) -> Task<> {
         const Timestamp first = co_await blank(rollups[i]);
         erased.begin = std::min(erased.begin, first);
@@ -431,6 +451,7 @@ class Erasure {
   Erase erase_;
   std::shared_ptr<const catalog::State> state_ = context_.catalog.state();
   std::list<partition::RetentionHold> holds_;
+  std::map<partition::TableId, std::unique_ptr<partition::ErasureHold>> saved_holds_;
   partition::ClockState marks_;
   Timestamp restated_from_ = kBeginningOfTime;  // Saved windows that start earlier do not follow the records.
   bool is_cutting_ = false;                     // One of those, in a roll-up by the key.

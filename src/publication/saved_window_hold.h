@@ -1,12 +1,10 @@
 // Keeps a roll-up's saved windows from its retention until a publication has sent their erasures.
 //
-// Saved windows expire by the clock of their own table, while erasures are numbered by that of the records.
-// So the sender goes between the two. The first announces the windows that are due, and waits. The sender
-// then asks the second for its last erasure, and releases those windows once the destination has that.
+// Saved windows expire by the clock of their own table, which waits until it is told that the destination has
+// the last erasure (partition/clock/erasure_marks.h).
 #pragma once
 
 #include "catalog/service.h"
-#include "partition/clock/publications.h"
 #include "partition/routing/router.h"
 
 namespace millrace::partition {
@@ -24,16 +22,12 @@ class SavedWindowHold {
   Task<> keep_releasing();
   // The destination has the changes through that restatement.
   void note_delivered(uint32_t restated);
-  // Whether an erasure that is not delivered may have changed a window which has since outlived the hold.
-  // `retired_end` is the end of a changed window that the view no longer shows.
-  Task<bool> has_missed_erasure(Timestamp retired_end);
+  // Whether windows have outlived the hold, while they lacked an erasure that is still not delivered.
+  Task<bool> has_missed_erasure();
 
  private:
   // Null if the view shows none that an erasure can change.
   partition::TablePtr saved_table() const;
-  Task<partition::PublicationProgress> read_progress(partition::TableId saved_in);
-  Task<> follow(partition::TableId saved_in);
-  Task<> release(partition::TableId saved_in, Timestamp before);
 
   catalog::Service& catalog_;
   partition::Host& partitions_;

@@ -314,7 +314,7 @@ class Sender::Attempt {
     co_await commit();
     co_await checkpoint_.save();
     const bool is_overtaken = checkpoint_.mark().overtaken_through > cursor_.restated;
-    if (!is_overtaken && !co_await saved_windows_.has_missed_erasure(period.end)) co_return;
+    if (!is_overtaken && !co_await saved_windows_.has_missed_erasure()) co_return;
     throw Error(kWouldSkip, "retention has removed windows through {} whose changes were not sent",
                 format::to_rfc3339(micros(period.end)));
   }

@@ -21,21 +21,21 @@ bool concerns_no_clock(const TableDef& table, const ClockCommand::Action& action
                                std::holds_alternative<ClockCommand::RetireFeeds>(action)));
 }
 
-Task<ClockCommand::Answer> command(Router& router, TableId table, ClockCommand::Action action) {
+}  // namespace
+
+Task<ClockCommand::Answer> command_clock(Router& router, TableId table, ClockCommand::Action action) {
   if (concerns_no_clock(*router.table(table), action)) co_return {};
   auto answer = co_await ask_clock(router, table, kPatience, [&] { return ClockCommand{table, action}; });
   if (!answer) throw unreachable(*router.table(table), std::array{kClock});
   co_return std::move(*answer);
 }
 
-}  // namespace
-
 Task<ClockReading> read_clock(Router& router, TableId table) {
-  co_return (co_await command(router, table, ClockCommand::Read{})).reading;
+  co_return (co_await command_clock(router, table, ClockCommand::Read{})).reading;
 }
 
 Task<std::vector<FeedStatus>> list_feeds(Router& router, TableId table) {
-  co_return (co_await command(router, table, ClockCommand::Read{})).feeds;
+  co_return (co_await command_clock(router, table, ClockCommand::Read{})).feeds;
 }
 
 bool KnownFeeds::is_unclosed(std::string_view feed) const {
@@ -50,18 +50,18 @@ bool KnownFeeds::is_waited_for(std::string_view feed) const {
 }
 
 Task<KnownFeeds> known_feeds(Router& router, TableId table) {
-  ClockCommand::Answer answer = co_await command(router, table, ClockCommand::Read{Right::kWrite});
+  ClockCommand::Answer answer = co_await command_clock(router, table, ClockCommand::Read{Right::kWrite});
   co_return KnownFeeds{std::move(answer.feeds), answer.reading.marks.watermark};
 }
 
 Task<> open_feed(Router& router, TableId table, std::string feed) {
   check_feed_name(feed);
   if (feed.empty()) throw Error(sqlstate::kInvalidParameter, "a feed's name cannot be empty");
-  co_await command(router, table, ClockCommand::OpenFeed{std::move(feed)});
+  co_await command_clock(router, table, ClockCommand::OpenFeed{std::move(feed)});
 }
 
 Task<> lease_feed(Router& router, TableId table, std::string feed) {
-  co_await command(router, table, ClockCommand::OpenFeed{.feed = std::move(feed), .is_leased = true});
+  co_await command_clock(router, table, ClockCommand::OpenFeed{.feed = std::move(feed), .is_leased = true});
 }
 
 Task<> keep_lease(Router& router, TableId table, std::string feed) {
@@ -78,65 +78,67 @@ Task<> keep_lease(Router& router, TableId table, std::string feed) {
 }
 
 Task<> close_feed(Router& router, TableId table, std::string feed) {
-  co_await command(router, table, ClockCommand::CloseFeed{std::move(feed)});
+  co_await command_clock(router, table, ClockCommand::CloseFeed{std::move(feed)});
 }
 
 Task<> retire_feeds(Router& router, TableId table, std::vector<std::string> feeds) {
-  co_await command(router, table, ClockCommand::RetireFeeds{std::move(feeds)});
+  co_await command_clock(router, table, ClockCommand::RetireFeeds{std::move(feeds)});
 }
 
 Task<> announce_views(Router& router, TableId table, ViewDemands views) {
-  co_await command(router, table, ClockCommand::FollowViews{std::move(views)});
+  co_await command_clock(router, table, ClockCommand::FollowViews{std::move(views)});
 }
 
 Task<> seal(Router& router, TableId table, Timestamp through) {
-  const ClockCommand::Answer answer = co_await command(router, table, ClockCommand::Seal{through});
+  const ClockCommand::Answer answer = co_await command_clock(router, table, ClockCommand::Seal{through});
   co_await await_level(router, table, {.sealed_through = answer.reading.marks.seal()}, 2s);
 }
 
 Task<> confirm_time(Router& router, TableId table, Timestamp time) {
-  co_await command(router, table, ClockCommand::ConfirmTime{time});
+  co_await command_clock(router, table, ClockCommand::ConfirmTime{time});
 }
 
 Task<> restore_changes(Router& router, TableId table, ChangeHistory changes) {
-  co_await command(router, table, ClockCommand::RestoreChanges{std::move(changes)});
+  co_await command_clock(router, table, ClockCommand::RestoreChanges{std::move(changes)});
 }
 
 Task<> restore_absences(Router& router, TableId table, std::vector<Absence> absences) {
-  co_await command(router, table, ClockCommand::RestoreAbsences{std::move(absences)});
+  co_await command_clock(router, table, ClockCommand::RestoreAbsences{std::move(absences)});
 }
 
 Task<> expire(Router& router, TableId table, Timestamp before) {
-  co_await command(router, table, ClockCommand::Expire{before});
+  co_await command_clock(router, table, ClockCommand::Expire{before});
 }
 
 Task<> note_erased_windows(Router& router, TableId table, TimeRange times, TimeRange cut) {
-  co_await command(router, table, ClockCommand::NoteErasedWindows{.times = times, .cut = cut});
+  co_await command_clock(router, table, ClockCommand::NoteErasedWindows{.times = times, .cut = cut});
 }
 
 Task<ClockReading> hold_records(Router& router, TableId table, uint64_t holder, std::string reason,
                                 Timestamp from) {
-  co_return (co_await command(router, table, ClockCommand::HoldRecords{holder, std::move(reason), from}))
+  co_return (
+      co_await command_clock(router, table, ClockCommand::HoldRecords{holder, std::move(reason), from}))
       .reading;
 }
 
 Task<ClockReading> release_records(Router& router, TableId table, uint64_t holder, Timestamp from) {
-  co_return (co_await command(router, table, ClockCommand::ReleaseRecords{holder, from})).reading;
+  co_return (co_await command_clock(router, table, ClockCommand::ReleaseRecords{holder, from})).reading;
 }
 
 Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved, Timestamp from,
                   std::optional<TimeRange> written) {
-  co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved, from, {}, written});
+  co_await command_clock(router, table, ClockCommand::NoteSaved{saved_in, saved, from, {}, written});
 }
 
 Task<> note_outlived(Router& router, TableId saved_in, Timestamp before, uint64_t catalog_version) {
-  co_await command(router, saved_in, ClockCommand::NoteOutlived{before, catalog_version});
+  co_await command_clock(router, saved_in, ClockCommand::NoteOutlived{before, catalog_version});
 }
 
 Task<PublicationMark> claim_publication(Router& router, TableId table, uint32_t publication) {
   const uint64_t sender = router.runtime().random();
   const std::optional<PublicationMark> mark =
-      (co_await command(router, table, ClockCommand::ClaimPublication{publication, sender})).publication;
+      (co_await command_clock(router, table, ClockCommand::ClaimPublication{publication, sender}))
+          .publication;
   if (!mark || mark->claimed_by != sender)
     throw Error(kClaimedByAnother, "another node has claimed the publication at the same time");
   co_return *mark;
@@ -145,7 +147,7 @@ Task<PublicationMark> claim_publication(Router& router, TableId table, uint32_t 
 Task<PublicationMark> note_published(Router& router, TableId table, uint32_t publication,
                                      PublicationProgress progress) {
   const ClockCommand::Answer answer =
-      co_await command(router, table, ClockCommand::NotePublished{publication, std::move(progress)});
+      co_await command_clock(router, table, ClockCommand::NotePublished{publication, std::move(progress)});
   if (!answer.publication) throw Error(sqlstate::kUnavailable, "the publication has been dropped");
   co_return *answer.publication;
 }
@@ -155,7 +157,7 @@ Task<> await_restatement(Router& router, TableId table) {
   // One that is under way may have been logged before the changes were.
   const ClockCommand::Restate next{(co_await read_clock(router, table)).marks.restatements_issued() + 1};
   for (const Instant deadline = runtime.now() + 2 * kPatience;; co_await sleep(runtime, 50ms)) {
-    const ClockReading reading = (co_await command(router, table, next)).reading;
+    const ClockReading reading = (co_await command_clock(router, table, next)).reading;
     if (reading.marks.restatements_done() >= next.number) co_return;
     if (runtime.now() < deadline) continue;
     throw Error(sqlstate::kUnavailable, "{}; subscribers will get the changes when that is over",
@@ -170,7 +172,7 @@ Task<> restate(Router& router, TableId table, TimeRange period) {
   if (period.begin < router.table(table)->options.frozen_before)
     throw Error(sqlstate::kInvalidParameter, "the period to restate begins before the table's frozen_before");
   // From now on, the clock takes any loss to have reached behind the seal.
-  co_await command(router, table, ClockCommand::Restate{1});
+  co_await command_clock(router, table, ClockCommand::Restate{1});
 
   const uint64_t token = router.runtime().random();
   std::vector<PartitionId> unfinished = router.table(table)->partition_ids();
@@ -210,19 +212,20 @@ Task<> announce_loss(Router& router, TableId table, std::map<PartitionId, Replic
     if (kept[partition].empty()) kept[partition].emplace_back();
     for (const PartitionState& header : kept[partition]) lose.seal = std::min(lose.seal, header.seal);
   }
-  co_await command(router, table, lose);
+  co_await command_clock(router, table, lose);
 }
 
 Task<> announce_loss(Router& router, TableId table, PartitionState kept) {
-  co_await command(router, table, ClockCommand::Lose{kept.seal, router.runtime().random()});
+  co_await command_clock(router, table, ClockCommand::Lose{kept.seal, router.runtime().random()});
 }
 
 Task<> announce_lost_windows(Router& router, TableId table) {
-  co_await command(router, table, ClockCommand::Lose{kBeginningOfTime, router.runtime().random(), true});
+  co_await command_clock(router, table,
+                         ClockCommand::Lose{kBeginningOfTime, router.runtime().random(), true});
 }
 
 Task<> recall(Router& router, TableId table, Sighting sighting) {
-  co_await command(router, table, ClockCommand::Recall{sighting});
+  co_await command_clock(router, table, ClockCommand::Recall{sighting});
 }
 
 void check_feed_name(std::string_view feed) {

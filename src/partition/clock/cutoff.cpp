@@ -40,6 +40,7 @@ void Cutoff::raise(Timestamp cutoff, const HoldTable& holds, const ViewDemands& 
   }
   const Timestamp former = std::exchange(marks.cutoff, cutoff);
   record_.deleted_before.reset();
+  record_.erasures.note_expiry();
   if (is_finalized()) {
     keep_on_disk(former);
     free_disk(holds);
@@ -104,7 +105,8 @@ bool Cutoff::is_changing() const {
 
 // The publications of a roll-up's table follow the restatements of the records' table, and not its own.
 bool Cutoff::has_published_records() const {
-  return !record_.publications.by_id.empty() && record_.unreleased_since.empty();
+  return std::ranges::any_of(std::views::keys(record_.publications.by_id),
+                             [this](uint32_t id) { return !record_.erasures.followers.contains(id); });
 }
 
 void Cutoff::hold_until_saved(Timestamp from, uint32_t restatement) {
@@ -203,6 +205,10 @@ void Cutoff::end_lapsed_holds(const Moment& moment) {
     hold.lapses_at = std::min(hold.lapses_at, moment.cluster_time + ClockCommand::HoldRecords::kLease);
   std::erase_if(record_.statement_holds,
                 [&](const auto& hold) { return hold.second.lapses_at <= moment.cluster_time; });
+  for (Timestamp& lapses_at : std::views::values(record_.erasures.calls)) {
+    lapses_at = std::min(lapses_at, moment.cluster_time + ClockCommand::HoldRecords::kLease);
+    if (lapses_at <= moment.cluster_time) lapses_at = ErasureMarks::kAbandoned;
+  }
 }
 
 void Cutoff::advance(const HoldTable& holds, const ViewDemands& views, Timestamp now) {

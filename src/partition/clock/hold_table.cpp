@@ -37,12 +37,9 @@ class Lister {
     for (const RollupMark& rollup : marks_.rollups.all()) add_rollup(rollup);
     add_views();
     for (const auto& [id, publication] : record_.publications.by_id) {
-      if (const auto since = record_.unreleased_since.find(id); since != record_.unreleased_since.end()) {
-        add_publication_of_saved_windows(publication, since->second);
-      } else {
-        add_publication(publication);
-      }
+      if (!record_.erasures.followers.contains(id)) add_publication(publication);
     }
+    add_erasures();
     return std::move(holds_);
   }
 
@@ -176,18 +173,29 @@ class Lister {
     holds_.push_back(std::move(hold));
   }
 
-  // Due windows stay until its sender releases them. Many can fall due at once, so the hold counts in the
-  // time that they have waited. After that, only those stay that are past the retention by less than the
-  // hold.
-  void add_publication_of_saved_windows(const PublicationMark& publication,
-                                        std::optional<Timestamp> unreleased_since) {
-    const PublicationDemand& demand = publication.demand;
-    const Duration hold =
-        std::max(demand.hold(outlook_.options.retention.value_or(Duration::max())), kSendingTimeMin);
-    Timestamp from = publication.progress.needed_from;
-    if (unreleased_since && *unreleased_since < outlook_.confirmed_time - hold)
-      from = std::max(from, due_ - hold);
-    holds_.push_back({.name = name_of_lagging(demand), .changing_from = from});
+  // Saved windows stay until an erasure has ended, and all its followers have it.
+  void add_erasures() {
+    const ErasureMarks& erasures = record_.erasures;
+    const auto add_all = [this](const char* name) {
+      holds_.push_back({.name = named(name), .changing_from = kBeginningOfTime});
+    };
+    if (!erasures.calls.empty()) add_all("an erasure");
+    for (const auto& [id, follower] : erasures.followers) {
+      if (!erasures.is_behind(follower)) continue;
+      if (id == ErasureMarks::kRollups) {
+        add_all("an erasure, which a roll-up on it has yet to save");
+        continue;
+      }
+      // Many windows can fall due at once, so a publication's hold counts in the time that they have waited.
+      // After that, only those stay that are past the retention by less than the hold.
+      const PublicationDemand& demand = record_.publications.by_id.at(id).demand;
+      const Duration hold =
+          std::max(demand.hold(outlook_.options.retention.value_or(Duration::max())), kSendingTimeMin);
+      const bool has_expired =
+          follower.awaited_since && *follower.awaited_since < outlook_.confirmed_time - hold;
+      holds_.push_back(
+          {.name = name_of_lagging(demand), .changing_from = has_expired ? due_ - hold : kBeginningOfTime});
+    }
   }
 
   static Name name_of_lagging(const PublicationDemand& demand) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/retired.h"
+#include "partition/clock/erasure_marks.h"
 #include "partition/clock/loss_detector.h"
 #include "partition/clock/reading.h"
 #include "partition/clock/sample.h"
@@ -261,15 +262,33 @@ struct ClockCommand {
   struct ConfirmTime {
     Timestamp time;
   };
-  using Action =
-      std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire, Lose,
-                   NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall, ClaimPublication,
-                   NotePublished, NoteErasedWindows, HoldRecords, ReleaseRecords, NoteEmptyTime, ConfirmTime>;
+  // These three are since layout 8, and go to the clock of a roll-up's saved windows. See ErasureHold.
+  struct BeginErasure {
+    uint64_t call;
+    bool is_renewal = false;
+  };
+  struct EndErasure {
+    uint64_t call;
+    std::optional<uint32_t> restated;  // Without one, the call is abandoned.
+    bool only_if_abandoned = false;
+  };
+  struct NoteFollowed {
+    uint32_t follower;
+    uint32_t restated;
+    bool has_advanced = false;
+    uint64_t catalog_version = UINT64_MAX;
+  };
+  using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
+                              Lose, NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall,
+                              ClaimPublication, NotePublished, NoteErasedWindows, HoldRecords, ReleaseRecords,
+                              NoteEmptyTime, ConfirmTime, BeginErasure, EndErasure, NoteFollowed>;
 
   struct Answer {
     ClockReading reading;
     std::vector<FeedStatus> feeds;
     std::optional<PublicationMark> publication;  // The one that the action is about.
+    Since<8> since_8;
+    ErasureMarks erasures;
   };
 
   static constexpr std::string_view kName = "clock.command";
@@ -311,5 +330,8 @@ template <class MakeRequest>
 auto ask_clock(Router& router, TableId table, Duration patience, MakeRequest make_request) {
   return ask_role(router, table, kClock, patience, 2s, std::move(make_request));
 }
+
+// Throws Error if it is refused, or if the clock has no majority for several seconds.
+Task<ClockCommand::Answer> command_clock(Router& router, TableId table, ClockCommand::Action action);
 
 }  // namespace millrace::partition

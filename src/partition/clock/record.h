@@ -115,9 +115,7 @@ struct ClockRecord {
   Since<8> since_8;
   WritingSenders writing_senders;
   std::optional<Omissions> omissions;
-  // Only a roll-up's table has it, for each of its `publications`: since when due windows have waited for
-  // that one to release them. See publication/saved_window_hold.h.
-  std::map<uint32_t, std::optional<Timestamp>> unreleased_since;
+  ErasureMarks erasures;  // Only a roll-up's table has any.
 
   static ClockRecord from_saved(Bytes saved);
   // The log entry that makes `next` of this record, and its application.

@@ -372,6 +372,7 @@ Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {
   ClockCommand::Answer answer{reading(*now), committed_.feed_status()};
   if (const auto& marks = committed_.publications.by_id; marks.contains(request.publication()))
     answer.publication = marks.at(request.publication());
+  answer.erasures = committed_.erasures;
   answer.reading.slowdowns = term->node_reports.slowdowns(runtime_.now());
   for (const Slowdown& slowdown : answer.reading.slowdowns) {
     const auto feed = std::ranges::lower_bound(answer.feeds, slowdown.feed, {}, &FeedStatus::feed);

@@ -80,36 +80,39 @@ void Retention::follow_shortened(const std::vector<ShortenedView>& views) {
 }
 
 void Retention::follow_publications_of_saved_windows() {
-  auto known = std::exchange(record_.unreleased_since, {});
-  for (auto& [id, publication] : record_.publications.by_id) {
-    if (record_.unreleased_since.insert(known.extract(id)).inserted) continue;
-    // A new one has missed nothing in the windows that are gone already.
-    record_.unreleased_since[id] = std::nullopt;
-    publication.progress.needed_from = record_.marks.cutoff;
-  }
+  const std::map<uint32_t, PublicationMark>& publications = record_.publications.by_id;
+  std::erase_if(record_.erasures.followers, [&](const auto& follower) {
+    return follower.first != ErasureMarks::kRollups && !publications.contains(follower.first);
+  });
+  for (const uint32_t id : std::views::keys(publications)) record_.erasures.followers.try_emplace(id);
 }
 
-void Retention::apply(const ClockCommand::NotePublished& command, const Moment& /*moment*/) {
-  const std::map<uint32_t, PublicationMark>& marks = record_.publications.by_id;
-  const auto since = record_.unreleased_since.find(command.id);
-  const bool releases = since != record_.unreleased_since.end() &&
-                        command.progress.needed_from > marks.at(command.id).progress.needed_from;
-  record_.publications.note(command.id, command.progress);
-  if (releases) since->second.reset();
+void Retention::apply(const ClockCommand::BeginErasure& command, const Moment& moment) {
+  ErasureMarks& erasures = record_.erasures;
+  if (command.is_renewal || erasures.calls.contains(command.call) || !are_due_waiting() ||
+      !erasures.is_catching_up(moment.cluster_time))
+    erasures.calls[command.call] = kEndOfTime;
 }
 
-void Retention::review_releases() {
-  const Timestamp due_before = record_.marks.retained_from();
-  for (auto& [id, since] : record_.unreleased_since) {
-    // Windows that a longer retention has spared must be released anew.
-    Timestamp& released_before = record_.publications.by_id.at(id).progress.needed_from;
-    released_before = std::min(released_before, due_before);
-    if (released_before == due_before) {
-      since.reset();
-    } else if (!since && outlook_.cluster_time > kBeginningOfTime) {
-      since = outlook_.confirmed_time;
-    }
+void Retention::apply(const ClockCommand::EndErasure& command, const Moment& /*moment*/) {
+  ErasureMarks& erasures = record_.erasures;
+  if (!command.restated) {
+    erasures.calls[command.call] = ErasureMarks::kAbandoned;
+    return;
   }
+  erasures.last = std::max(erasures.last, *command.restated);
+  if (!command.only_if_abandoned || std::ranges::count(erasures.abandoned(), command.call) > 0)
+    erasures.calls.erase(command.call);
+}
+
+void Retention::apply(const ClockCommand::NoteFollowed& command, const Moment& moment) {
+  const auto known = record_.erasures.followers.find(command.follower);
+  // A newer catalog may have another roll-up on these windows.
+  if (known == record_.erasures.followers.end() || command.catalog_version < record_.catalog_version) return;
+  ErasureMarks::Follower& follower = known->second;
+  if (command.has_advanced && command.restated > follower.restated)
+    follower.advanced_at = moment.cluster_time;
+  follower.restated = std::max(follower.restated, command.restated);
 }
 
 void Retention::review_dropped_view(const Moment& moment) {
@@ -170,7 +173,8 @@ void Retention::advance(const Moment& moment) {
   const HoldTable table = holds();
   spare_from(due_limit(table).from, marks);
   cutoff_.review(table);
-  review_releases();
+  record_.erasures.review(are_due_waiting(),
+                          moment.knows_time() ? outlook_.confirmed_time : kBeginningOfTime);
 
   const std::optional<Duration> retention = moment.options.deletes_after();
   // A newer catalog than this node has may have lengthened the retention. So may one that this clock has lost

@@ -35,7 +35,12 @@ class Retention {
   void apply(const ClockCommand::ClaimPublication& command, const Moment& /*moment*/) {
     record_.publications.claim(command.id, command.sender);
   }
-  void apply(const ClockCommand::NotePublished& command, const Moment& moment);
+  void apply(const ClockCommand::NotePublished& command, const Moment& /*moment*/) {
+    record_.publications.note(command.id, command.progress);
+  }
+  void apply(const ClockCommand::BeginErasure& command, const Moment& moment);
+  void apply(const ClockCommand::EndErasure& command, const Moment& moment);
+  void apply(const ClockCommand::NoteFollowed& command, const Moment& moment);
   void apply(const ClockCommand::HoldRecords& command, const Moment& /*moment*/) { cutoff_.apply(command); }
   void apply(const ClockCommand::ReleaseRecords& command, const Moment& /*moment*/) {
     cutoff_.apply(command);
@@ -44,7 +49,7 @@ class Retention {
  private:
   void follow_shortened(const std::vector<ShortenedView>& views);
   void follow_publications_of_saved_windows();
-  void review_releases();
+  bool are_due_waiting() const { return record_.marks.waiting_before > record_.marks.cutoff; }
   void review_dropped_view(const Moment& moment);
   void note_published(const Moment& moment, Duration step);
   HoldTable holds() const { return holds_of(record_, outlook_); }

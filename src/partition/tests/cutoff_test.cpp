@@ -313,51 +313,95 @@ class SavedWindowsCutoffTest : public CutoffTest {
     wait(20s);
   }
 
-  void release(int64_t before) { perform(ClockCommand::NotePublished{1, {0, ++reports_, at(before)}}); }
+  bool begin_erasure(uint64_t call) {
+    perform(ClockCommand::BeginErasure{call});
+    return erasures().calls.contains(call);
+  }
+  void erase(uint32_t restated) {
+    ASSERT_TRUE(begin_erasure(restated));
+    perform(ClockCommand::EndErasure{restated, restated});
+  }
+  void follow(uint32_t follower, uint32_t restated) {
+    perform(ClockCommand::NoteFollowed{follower, restated, true});
+  }
+  const ErasureMarks& erasures() const { return keeper_->record().erasures; }
 
-  uint64_t reports_ = 0;
+  static constexpr uint32_t kRollups = ErasureMarks::kRollups;
+  static constexpr uint32_t kBills = 1;
 };
 
-TEST_F(SavedWindowsCutoffTest, DueWindowsWaitUntilThePublicationReleasesThem) {
+TEST_F(SavedWindowsCutoffTest, DueWindowsWaitUntilAllFollowersHaveEveryErasure) {
+  erase(1);
   report_due(100);
-  report_due(200);
+  erase(2);
+  follow(kRollups, 2);
+  follow(kBills, 1);
   wait(30min, 5min);
   EXPECT_EQ(marks().cutoff, kBeginningOfTime);
-  EXPECT_EQ(marks().waiting_before, at(200));
-  release(100);
+  EXPECT_EQ(marks().waiting_before, at(100));
+  ASSERT_TRUE(begin_erasure(3));
+  follow(kBills, 2);
+  EXPECT_EQ(marks().cutoff, kBeginningOfTime);
+  perform(ClockCommand::EndErasure{3, 3});
+  follow(kBills, 3);
+  EXPECT_EQ(marks().cutoff, kBeginningOfTime);
+  follow(kRollups, 3);
   EXPECT_EQ(marks().cutoff, at(100));
-  wait(45min, 5min);
+  EXPECT_EQ(erasures().followers.at(kBills).overtaken_through, 0);
+}
+
+TEST_F(SavedWindowsCutoffTest, ErasuresWaitOnlyForFollowersThatAreCatchingUp) {
+  erase(1);
+  report_due(100);
+  erase(2);
+  follow(kRollups, 1);
+  erase(3);
+  follow(kBills, 1);
+  EXPECT_FALSE(begin_erasure(4));
+  wait(ErasureMarks::kPauseMax + 1s);
+  erase(4);
+  follow(kRollups, 4);
+  follow(kBills, 2);
+  EXPECT_FALSE(begin_erasure(5));
+  follow(kBills, 4);
   EXPECT_EQ(marks().cutoff, at(100));
-  release(200);
-  EXPECT_EQ(marks().cutoff, at(200));
+  EXPECT_TRUE(begin_erasure(5));
+}
+
+TEST_F(SavedWindowsCutoffTest, ACallThatHasDiedHoldsThemUntilItIsRestated) {
+  ASSERT_TRUE(begin_erasure(7));
+  report_due(100);
+  perform(ClockCommand::EndErasure{7, 1, true});
+  follow(kRollups, 1);
+  follow(kBills, 1);
+  wait(2h, 5min);
+  EXPECT_EQ(marks().cutoff, kBeginningOfTime);
+  EXPECT_THAT(erasures().abandoned(), testing::ElementsAre(7));
+  perform(ClockCommand::EndErasure{7, 1, true});
+  EXPECT_EQ(marks().cutoff, at(100));
 }
 
 TEST_F(SavedWindowsCutoffTest, TheHoldExpiresAcrossFailovers) {
   const int64_t just_due = micros(marks().expiring_before) / 1'000'000;
+  erase(1);
+  follow(kRollups, 1);
   report_due(100);
   wait(59min, 5min);
   EXPECT_EQ(marks().cutoff, kBeginningOfTime);
   wait(2min);
   EXPECT_EQ(marks().cutoff, at(100));
+  EXPECT_EQ(erasures().followers.at(kBills).overtaken_through, 1);
   report_due(just_due + 3000);
   EXPECT_LT(marks().cutoff, at(just_due + 100));
 }
 
 TEST_F(SavedWindowsCutoffTest, TheHoldExpiresWhileLaterWindowsStayWithTheirRecords) {
   perform(ClockCommand::NoteOutlived{at(110), 1});
+  erase(1);
+  follow(kRollups, 1);
   report_due(100);
   wait(61min);
   EXPECT_EQ(marks().cutoff, at(100));
-}
-
-TEST_F(SavedWindowsCutoffTest, ALongerRetentionTakesAReleaseBack) {
-  report_due(100);
-  moment_.options.retention = 2400h;
-  release(100);
-  moment_.options.retention = 24h;
-  wait(20s);
-  report_due(100);
-  EXPECT_EQ(marks().cutoff, kBeginningOfTime);
 }
 
 }  // namespace

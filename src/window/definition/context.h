@@ -41,6 +41,7 @@ inline Error for_caller(const Error& error) {
   return is_storage ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
 }
 
+class Readers;
 struct Survey;
 
 struct Context {
@@ -73,6 +74,7 @@ struct Context {
   std::unique_ptr<ClockReads> clock_reads;
   std::unique_ptr<Costs> costs = std::make_unique<Costs>();
   mutable std::unique_ptr<Surveys> surveys;  // Made by the first shared_survey().
+  mutable std::shared_ptr<Readers> readers;  // Likewise by Readers::of().
 };
 
 // Bytes counted against both the layer's budget and the node's. Use it only on the event loop.

@@ -108,6 +108,7 @@ class Savers::Saver {
         subtotals_(Subtotals::keep(context, view)) {
     if (context.router.table(saved_in)->rollup->had_pages) unconverted_ = kUsableTime;
     tasks_.spawn(run());
+    tasks_.spawn(follow_erasures(context, view, saved_in));
   }
 
   ~Saver() { stop_waiting(); }
@@ -230,9 +231,8 @@ class Savers::Saver {
     const Timestamp kept_from = std::min(input_cutoff(context_, *view_, marks), marks.kept_from());
     const Timestamp due_before = soon_due_before(*context_.router.table(saved_in_),
                                                  context_.partitions.clock(view_->table())->reading());
-    const Timestamp offered =
+    const Timestamp before =
         std::min({first_whole_end(view_->windows, kept_from), hold_.needed_from(marks), due_before});
-    const Timestamp before = erasure_hold_.release(offered, hold_, latest_marks());
     if (before == outlived_before_ && context_.runtime.now() < repeat_outlived_at_) co_return;
     co_await partition::note_outlived(context_.router, saved_in_, before, hold_.catalog_version());
     outlived_before_ = before;
@@ -505,7 +505,6 @@ class Savers::Saver {
   SharedView view_;  // The same, showing its states.
   partition::TableId saved_in_;
   SourceHold hold_;
-  ErasureHold erasure_hold_;
   std::shared_ptr<const Subtotals> subtotals_;
   SavedWindows saved_;
   // input_cutoff() when it had last saved every restatement. Nothing while a node of 0.5.1 may run.

@@ -1,9 +1,7 @@
 // Keeps a roll-up's saved windows from its retention while the views on it need them.
 #pragma once
 
-#include "catalog/model/state.h"
-#include "partition/clock/reading.h"
-#include "window/definition/spec.h"
+#include "window/definition/context.h"
 
 namespace millrace::window {
 
@@ -16,14 +14,14 @@ class SourceHold {
   // The windows that end before this are not needed. A view needs all those in a window of its own until no
   // record can change that, its subscribers have had time to get it, and it is saved as it is.
   Timestamp needed_from(const partition::ClockState& marks) const;
-  // Whether the totals on it have saved that restatement.
-  bool totals_have(uint32_t restated, const partition::ClockState& marks) const;
+  // The last restatement that all the roll-ups on it have saved.
+  uint32_t restated(const partition::ClockState& marks) const;
 
  private:
   struct Dependent {
     uint32_t plan_id;
     std::optional<Windows> windows;  // Nothing if this program cannot read its plan.
-    bool is_total = false;
+    bool is_rollup = false;
   };
 
   uint64_t catalog_version_;
@@ -35,18 +33,8 @@ class SourceHold {
 // report.
 Timestamp soon_due_before(const partition::TableDef& saved_in, const partition::ClockReading& of_records);
 
-// An erasure reaches the oldest windows, and the totals need those to save it. A stream of erasures would
-// keep them for good, so windows wait only for the erasures that came before they were offered to retention.
-// A later erasure holds them itself, and waits until the totals are saved.
-class ErasureHold {
- public:
-  // The windows that end before `offered` are needed for nothing else. Those before the result may go.
-  Timestamp release(Timestamp offered, const SourceHold& hold, const partition::ClockState& marks);
-
- private:
-  Timestamp released_ = kBeginningOfTime;
-  Timestamp waiting_ = kBeginningOfTime;  // The windows before this wait for the restatement `awaited_`.
-  uint32_t awaited_ = 0;
-};
+// Tells the clock of a roll-up's saved windows which erasures the roll-ups on it have saved, and has the
+// calls restated that failed on the way. See partition/clock/erasure_marks.h. It never ends.
+Task<> follow_erasures(const Context& context, SharedView rollup, partition::TableId saved_in);
 
 }  // namespace millrace::window

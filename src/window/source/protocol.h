@@ -163,6 +163,13 @@ struct PanesFound {
   Duration processor_time{};      // That the set has taken on the leaders, and no merger has been told of.
 };
 
+// How a reader's pull may be fitted in with other readers'. See ReadQueue.
+struct Pacing {
+  uint64_t reader = 0;          // The same in all its pulls.
+  Duration patience{};          // How long it may be kept waiting for others who are about to ask.
+  Timestamp stop = kEndOfTime;  // It needs the time up to here before it asks for more, if it will.
+};
+
 // What all the sets of a pull have in common.
 struct PullTerms {
   enum class Purpose : uint8_t {
@@ -191,6 +198,7 @@ struct PullTerms {
   std::vector<NamedVersion> versions;  // With that.
   // With kSeal: those of a recent refresh. Leaders that still have its snapshots answer from them.
   std::optional<ChangePositions> refreshed_at;
+  Pacing pacing;  // With kOnce.
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.
