@@ -1,12 +1,26 @@
-// Tells a table's clock that is down from one that only this node cannot reach.
+// Reports to a table's clock by way of other nodes, for a sender whose own links to it are cut.
 #pragma once
 
-#include "partition/routing/router.h"
+#include "partition/clock/protocol.h"
 
 namespace millrace::feed {
 
-// Whether another node of the table reaches a replica of its clock that this one does not. It takes a quarter
-// of a second at most. Only a node can ask, so for a client it is false.
-Task<bool> is_cut_off_from_clock(partition::Router& router, partition::TablePtr table);
+// Asks a node to give a report to the clock. The reply is empty if the clock does not answer it at once.
+struct PassOnReport {
+  static constexpr std::string_view kName = "feed.pass_on_report";
+  static constexpr Lane kLane = partition::ReportFeed::kLane;
+  using Reply = std::optional<partition::ReportReceipt>;
+
+  partition::ReportFeed report;
+
+  Permission permission() const { return report.permission(); }
+};
+
+// Asks a few nodes of the table. Nothing if none of them gets an answer either, as when the clock is down.
+Task<std::optional<partition::ReportReceipt>> report_through_nodes(partition::Router& router,
+                                                                   partition::ReportFeed report);
+
+// Serves PassOnReport while the result lives.
+[[nodiscard]] std::shared_ptr<void> pass_on_reports(partition::Router& router);
 
 }  // namespace millrace::feed

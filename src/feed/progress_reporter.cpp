@@ -28,8 +28,6 @@ constexpr Duration kGatherTime = kReportPeriod;
 constexpr Duration kDeferralPause = 20ms;
 constexpr Duration kWatermarkLifetime = 1s;
 constexpr Duration kWaitForClock = 1500ms;
-// A cut link takes a second to notice, and there may be one to each of the clock's replicas.
-constexpr Duration kWaitForDetour = 4s;
 constexpr Duration kWaitToLeave = 3s;
 constexpr Duration kWaitForStatedProgress = 4s;
 // Progress that is still undelivered after this is left for the feed's next request to supersede.
@@ -81,35 +79,19 @@ Task<> ProgressReporter::announce(uint64_t request) {
     co_await gathered->wait_until(accounts_.at(request).began_at + kGatherTime);
     stop_gathering(request);
   }
-  for (Duration patience = clock_reachable_ ? kWaitForClock : 0ms; !accounts_.at(request).announced;
-       patience = kWaitForClock) {
+  while (!accounts_.at(request).announced) {
+    report_now();
+    if (!clock_reachable_) break;
     const Future<Result<>> heard(runtime_);
     add_waiter({heard});
-    const Result<> verdict = co_await report_soon(heard, patience);
+    std::erase_if(announcements_, [](const auto& other) { return other.ready(); });
+    announcements_.push_back(heard);
+    const Result<> verdict = co_await heard;
     if (!verdict && !verdict.error().is(sqlstate::kUnavailable)) throw Error(verdict.error());
-    if (verdict ? deferred_.contains(request) : co_await expects_detour()) {
-      co_await sleep(runtime_, kDeferralPause);
-    } else {
-      accounts_.at(request).announced = true;
-    }
+    if (!verdict || !deferred_.contains(request)) break;
+    co_await sleep(runtime_, kDeferralPause);
   }
-}
-
-// A clock that only this node cannot reach goes on moving the watermark, and would pass the write unawares.
-Task<bool> ProgressReporter::expects_detour() {
-  if (!inquiry_) {
-    const partition::TablePtr table = router_.table(table_);
-    inquiry_ = std::make_shared<Inquiry>(runtime_);
-    tasks_.spawn(inquire(inquiry_, table));
-  }
-  const std::shared_ptr<Inquiry> inquiry = inquiry_;
-  while (!inquiry->is_cut_off) co_await inquiry->answered.wait();
-  co_return *inquiry->is_cut_off&& runtime_.now() < inquiry->began_at + kWaitForDetour;
-}
-
-Task<> ProgressReporter::inquire(std::shared_ptr<Inquiry> inquiry, partition::TablePtr table) {
-  inquiry->is_cut_off = co_await is_cut_off_from_clock(router_, std::move(table));
-  inquiry->answered.notify();
+  accounts_.at(request).announced = true;
 }
 
 Task<> ProgressReporter::announce_transaction(uint64_t hold) {
@@ -367,6 +349,7 @@ Task<> ProgressReporter::keep_reporting() {
       tasks_.spawn(ask_for_watermark());
   }
   is_reporting_ = false;
+  clock_reachable_ = true;  // Nothing would tell the next write that it is back.
 }
 
 // Receipts of layout 7 do not have it, and without it each write's stragglers would hold the watermark.
@@ -407,6 +390,22 @@ void ProgressReporter::describe_requests(FeedReport& report) {
   partition::layout_7::pack_waiting(report);
 }
 
+// A clock that only this sender cannot reach goes on moving the watermark, and would pass its writes
+// unawares.
+Task<std::optional<ReportReceipt>> ProgressReporter::try_every_way(std::function<ReportFeed()> make_request) {
+  std::optional<ReportReceipt> receipt;
+  if (is_cut_off_ && !router_.reaches(*router_.table(table_), partition::kClock)) {
+    receipt = co_await report_through_nodes(router_, make_request());
+    if (receipt) co_return receipt;
+  }
+  is_cut_off_ = false;
+  receipt = co_await ask_clock(router_, table_, kWaitForClock, make_request);
+  if (receipt) co_return receipt;
+  receipt = co_await report_through_nodes(router_, make_request());
+  is_cut_off_ = receipt.has_value();
+  co_return receipt;
+}
+
 Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::optional<Instant> caught_up_at,
                                                       bool durable) {
   const auto make_request = [&] {
@@ -422,10 +421,13 @@ Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::op
     if (router_.table(table_)->valid_from)
       co_return ReportReceipt{.committed = true};  // It has no watermark.
     for (const Instant deadline = runtime_.now() + kDeliveryPatience; runtime_.now() < deadline;) {
-      std::optional<ReportReceipt> receipt = co_await ask_clock(router_, table_, kWaitForClock, make_request);
+      std::optional<ReportReceipt> receipt = co_await try_every_way(make_request);
       clock_reachable_ = receipt.has_value();
-      if (!receipt) continue;
-      inquiry_.reset();
+      if (!receipt) {
+        for (const auto& heard : std::exchange(announcements_, {}))
+          heard.set(fail(sqlstate::kUnavailable, "the table's clock has no majority"));
+        continue;
+      }
       partition::layout_7::unpack_deferred(*receipt);
       co_return std::move(*receipt);
     }

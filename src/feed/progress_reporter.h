@@ -25,8 +25,8 @@ class ProgressReporter {
   }
   void end_input(uint64_t request);
   void stop_gathering(uint64_t request);
-  // Returns once the clock knows to wait for the request, or has been out of reach for a moment: the
-  // watermark cannot move without the clock, so there is no need to hold up records for it.
+  // Returns once the clock knows to wait for the request, or has answered neither this sender nor other
+  // nodes: the watermark cannot move without the clock, so there is no need to hold up records for it.
   Task<> announce(uint64_t request);
   // The same for a transaction's hold, which may have to wait for the watermark to take its turn.
   Task<> announce_transaction(uint64_t hold);
@@ -95,15 +95,6 @@ class ProgressReporter {
     std::optional<Timestamp> stated;
   };
 
-  // Whether other nodes still reach the clock. All writes that wait for the clock share one answer.
-  struct Inquiry {
-    explicit Inquiry(Runtime& runtime) : began_at(runtime.now()), answered(runtime) {}
-
-    Instant began_at;
-    std::optional<bool> is_cut_off;
-    Signal answered;
-  };
-
   bool named() const { return !feed().empty(); }
   // Whether a request had better leave its progress to the next periodic report.
   bool is_streaming() const;
@@ -119,15 +110,14 @@ class ProgressReporter {
   void add_waiter(Waiter waiter);
   // Sends the next report now, and returns what a waiter hears.
   Task<Result<>> report_soon(Future<Result<>> heard, Duration patience);
-  // For when the clock has not answered in time. Returns whether a write had better wait for a detour to it.
-  Task<bool> expects_detour();
-  Task<> inquire(std::shared_ptr<Inquiry> inquiry, partition::TablePtr table);
   Task<> keep_reporting();
   // Fills in what a report says of the requests that are under way.
   void describe_requests(partition::FeedReport& report);
   Task<> ask_for_watermark();
   Task<Result<partition::ReportReceipt>> deliver(partition::FeedReport report,
                                                  std::optional<Instant> caught_up_at, bool durable);
+  Task<std::optional<partition::ReportReceipt>> try_every_way(
+      std::function<partition::ReportFeed()> make_request);
   void report_now();
   void wake();
 
@@ -157,7 +147,8 @@ class ProgressReporter {
   Instant steady_since_;
   std::optional<Instant> opened_at_;
   bool clock_reachable_ = true;
-  std::shared_ptr<Inquiry> inquiry_;  // Into the clock's present silence.
+  bool is_cut_off_ = false;                      // The last report went through other nodes.
+  std::vector<Future<Result<>>> announcements_;  // They wait only while the clock is reachable.
   // These two are from the last receipt.
   Timestamp watermark_ = kBeginningOfTime;
   std::set<uint64_t> deferred_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "column/builder.h"
+#include "feed/cut_links.h"
 #include "feed/delivery.h"
 #include "format/check_values.h"
 #include "partition/clock/client.h"
@@ -83,7 +84,8 @@ Relay::Relay(partition::Router& router)
     : router_(router),
       pacer_(router.runtime()),
       charge_(router.runtime().memory()),
-      serving_(router.rpc().serve<RelayRows>(std::bind_front(&Relay::answer, this))) {}
+      serving_(router.rpc().serve<RelayRows>(std::bind_front(&Relay::answer, this))),
+      passing_on_(pass_on_reports(router)) {}
 
 Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
   Runtime& runtime = router_.runtime();

@@ -36,7 +36,7 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
                                const Shipment& write, std::span<const partition::PartitionId> partitions,
                                Instant deadline, std::span<partition::Outcome> outcomes, Delivery& whole);
 
-// Serves RelayRows on a node.
+// Serves RelayRows and PassOnReport on a node.
 class Relay {
  public:
   explicit Relay(partition::Router& router);
@@ -61,6 +61,7 @@ class Relay {
   MemoryCharge charge_;  // For their rows.
   TaskScope tasks_;
   std::shared_ptr<void> serving_;
+  std::shared_ptr<void> passing_on_;
 };
 
 }  // namespace millrace::feed

@@ -344,12 +344,13 @@ TEST_F(FeedTest, AWriteThatWasAnsweredJustBeforeItsNodeDiedIsNamedInNoFinal) {
 class AClockOnOtherNodes : public FeedTest {
  protected:
   AClockOnOtherNodes() : FeedTest({"d:1", "e:1", "f:1"}) {
+    for (const Address node : {"a:1", "b:1", "c:1"}) world_.machine(node).emplace<Relay>(*routers_[node]);
     write({{1, 10}}, {Progress::Kind::kStated, at(10)});
     world_.run_for(5s);
   }
 };
 
-TEST_F(AClockOnOtherNodes, AWriteWaitsForADetourToIt) {
+TEST_F(AClockOnOtherNodes, ANodesWriteIsAnnouncedThroughAnother) {
   Client& on_a = world_.machine("a:1").emplace<Client>(*routers_["a:1"]);
   for (int64_t round = 1; round <= 10; ++round) {
     for (const Address& node : table_->clock) {
@@ -367,16 +368,20 @@ TEST_F(AClockOnOtherNodes, AWriteWaitsForADetourToIt) {
   }
 }
 
-// This is the known issue holds-2. The last two expectations show it, and must change when it is fixed.
-TEST_F(AClockOnOtherNodes, AClientHasNoDetourAndIsPassedUnnamed) {
+TEST_F(AClockOnOtherNodes, AClientsWriteIsAnnouncedThroughANode) {
   for (const Address& node : table_->clock) world_.cut(client_machine_->address(), node);
   Request request = client_->begin(table_, "");
   EXPECT_THAT(world_.run(request.write(batch_of(*table_, {{2, 100}}), 8s)), ElementsAre(kSaved));
   Client& on_a = world_.machine("a:1").emplace<Client>(*routers_["a:1"]);
+  const auto watermark = [&] {
+    return world_.run(partition::read_clock(*routers_["a:1"], 1)).marks.watermark;
+  };
   world_.run(on_a.begin(table_, "north").finish({Progress::Kind::kStated, at(200)}));
-  const partition::ClockState marks = world_.run(partition::read_clock(*routers_["a:1"], 1)).marks;
-  EXPECT_EQ(marks.watermark, at(200));
-  EXPECT_THAT(marks.absences, testing::IsEmpty());
+  world_.run_for(10s);
+  EXPECT_EQ(watermark(), at(10));
+  world_.run(request.finish({Progress::Kind::kUnchanged}));
+  world_.run_for(2s);
+  EXPECT_EQ(watermark(), at(200));
 }
 
 TEST_F(AClockOnOtherNodes, NoneWaitsLongIfItHasNoMajority) {

@@ -11,6 +11,7 @@
 #include "consensus/protocol.h"
 #include "consensus/snapshot_messages.h"
 #include "erasure/protocol.h"
+#include "feed/cut_links.h"
 #include "feed/relay.h"
 #include "kafka/protocol.h"
 #include "layouts/tests/contents.h"
@@ -59,7 +60,7 @@ void add_messages(Description& description) {
                            consensus::Snapshots::ChunkRequest>();
   description.add_messages<erasure::Purge, erasure::ForgetErased, erasure::PurgeLog, erasure::IsPurging,
                            erasure::VacuumIsDue, erasure::NoteErased, erasure::EndReaders>();
-  description.add_messages<feed::RelayRows>();
+  description.add_messages<feed::RelayRows, feed::PassOnReport>();
   description.add_messages<kafka::AskReader, kafka::ListSettingAside, query::ListReaderTerms>();
   description.add_messages<lsm::PauseMerges, lsm::ReadManifest, lsm::ManifestChanged, lsm::ReadComponent,
                            lsm::CheckComponent>();
