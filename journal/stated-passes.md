@@ -21,7 +21,8 @@ The proof that hours-5 had no fix assumed that the manual's promise to infer the
 `in_order` keeps the old inference, within one file or request. So `repeated_hour`, `held_records` and `other_times` stay, though the plan was to delete most of them, and now run only under that option.
 A live pipe refuses it, which ends the wait for finals and deletes the rule for strays that went by the clock. `kafka/run.*` (174 lines) and the readers' holding back of offsets are gone.
 
-03:00 is not in the repeated hour, since no clock shows it twice. Refusing it would have set aside a sound reading of every meter. A file with the ends of intervals does have it twice, but its 02:00 is then refused first, with the remedies.
+At first 03:00 was not in the repeated hour, since no clock shows it twice. Refusing it would have set aside a sound reading of every meter. A file with the ends of intervals does have it twice, but its 02:00 is then refused first, with the remedies.
+That was wrong for loads that go on after an invalid row, so [the hour now includes its end](bugs/hours-11-interval-that-ends-at-the-change.md).
 
 ## Reading such messages again
 

@@ -42,7 +42,8 @@ bool has_to_finish(const catalog::SourceDef& source, const Settings& settings, u
          (source.reading.unfinished.contains(reader) || !open_partitions(source, settings, reader).empty());
 }
 
-BoundRule::BoundRule(const Rule& rule, partition::TableDef table) {
+BoundRule::BoundRule(const Rule& rule, partition::TableDef table)
+    : may_have_inferred_(rule.contains(catalog::kMayHaveInferred)) {
   table.options.zone = rule.contains(kTableZone) ? std::optional(rule.at(kTableZone)) : std::nullopt;
   const Settings settings = settings_of(rule);
   formats_ = settings.formats;
@@ -94,15 +95,17 @@ BoundRule::Keys BoundRule::keys(const Message& message, const TopicPartition& pa
 // Release 0.5.1 inferred the pass from the order of the messages, and nothing tells where it did.
 bool BoundRule::may_have_saved(const Message& message, const TopicPartition& partition,
                                const Means& means) const {
-  return !keys(message, partition, means, HourPass::kFirst).empty();
+  return !keys(message, partition, means, HourPass::kFirstEnds).empty();
 }
 
 bool BoundRule::keeps_keys_of(const BoundRule& earlier, const Message& message,
                               const TopicPartition& partition, const Means& means) const {
-  const Keys first = earlier.keys(message, partition, means, HourPass::kFirst);
+  const Keys first = earlier.keys(message, partition, means, HourPass::kFirstEnds);
   const Keys second = earlier.keys(message, partition, means, HourPass::kSecond);
   // A zone with a fixed offset gives one of the two as well, but it was meant for later messages.
-  const bool states_pass = transform_ || options_.conventions.repeated_hour != HourPass::kUnstated;
+  // Nor does one pass for all messages tell where 0.5.1 has put this one.
+  const bool states_pass = transform_ || (options_.conventions.repeated_hour != HourPass::kUnstated &&
+                                          !earlier.may_have_inferred_);
   if (!states_pass && first != earlier.keys(message, partition, means, HourPass::kUnstated)) return false;
   Keys own = keys(message, partition, means, HourPass::kUnstated);
   std::ranges::sort(own);

@@ -58,6 +58,7 @@ class BoundRule {
   Keys keys(const Message& message, const TopicPartition& partition, const Means& means,
             format::HourPass pass) const;
 
+  bool may_have_inferred_;  // As catalog::kMayHaveInferred.
   Formats formats_;
   format::ReadOptions options_;
   std::shared_ptr<const query::Transform> transform_;

@@ -155,11 +155,12 @@ def test_insert_refuses_a_local_time_that_comes_twice_or_never(shared_cluster: C
                 value = time if way == "text" else datetime.fromisoformat(time)
                 cursor.executemany(f"{into} VALUES (1, %s)", [(value,)] * (3 if way == "many" else 1))
 
-        for time, cause in ("2025-10-26 02:30", "comes twice"), ("2025-03-30 02:30", "is skipped"):
+        for time, cause in [("2025-10-26 02:30", "comes twice"), ("2025-10-26 03:00", "end of either pass"),
+                            ("2025-03-30 02:30", "is skipped")]:
             with pytest.raises(psycopg.DataError, match=cause):
                 insert(time)
         assert meters.count() == 0
-        insert("2025-10-26 03:00")
+        insert("2025-10-26 03:01")
         if way not in without_offsets:
             insert("2025-10-26 02:30+02:00")
         assert cursor.execute("SELECT '2025-10-26 02:30'::timestamptz::text").fetchone() == (
@@ -175,7 +176,7 @@ def test_a_time_that_names_its_zone_is_right_or_refused(shared_cluster: Cluster,
     spring = "8,2025-03-30 02:30:00 Europe/Berlin,0\n"
     reply = meters.post("meter,ts,kw\n" + spring + rows, "text/csv", zone=zone, on_error="aside",
                         repeated_hour="in_order").json()
-    saved = 16 if zone == "Europe/Berlin" else 8
+    saved = 16 if zone == "Europe/Berlin" else 7
     assert [aside["reason"] for aside in reply["aside"]] == ["invalid"] * (17 - saved)
     assert meters.node.sql(f"""SELECT ts = timestamptz '2025-10-25 23:00Z' + kw::int * interval '15 minutes',
                                count(*) FROM {meters.table} GROUP BY 1""") == [(True, saved)]

@@ -129,6 +129,8 @@ def test_a_pooler_keeps_each_clients_zone_or_its_lack(shared_cluster: Cluster, t
 
 # One meter's half hours through the night in which Berlin's clocks go back.
 NIGHT = [datetime(2025, 10, 25, 22, tzinfo=timezone.utc) + step * timedelta(minutes=30) for step in range(14)]
+# The hour that comes twice has two times in each pass, and its end.
+CLEAR = NIGHT[:4] + NIGHT[9:]
 STREAMS = ["feed", "http", "copy", "pooled copy", "kafka"]
 STATEMENTS = ["values", "select", "pooled values"]
 
@@ -171,8 +173,7 @@ def load(cluster: Cluster, way: str, times: list[datetime], stated: str = "") ->
 
 @pytest.mark.parametrize("way", [*STREAMS, *STATEMENTS])
 def test_clear_local_times_give_the_same_records_by_every_way_in(shared_cluster: Cluster, way: str) -> None:
-    clear = [time for time in NIGHT if time.hour not in (0, 1)]
-    assert load(shared_cluster, way, clear) == ("", clear)
+    assert load(shared_cluster, way, CLEAR) == ("", CLEAR)
 
 
 @pytest.mark.parametrize("way", STATEMENTS)
@@ -184,9 +185,9 @@ def test_an_insert_refuses_the_repeated_hour(shared_cluster: Cluster, way: str) 
 def test_the_repeated_hour_is_invalid_and_its_cause_names_the_remedies(shared_cluster: Cluster,
                                                                        way: str) -> None:
     causes, stored = load(shared_cluster, way, NIGHT)
-    assert stored == [time for time in NIGHT if time.hour not in (0, 1)]
+    assert stored == CLEAR
     option = "--repeated-hour" if way == "feed" else "repeated_hour"
-    assert causes.count("comes twice") == causes.count("with its offset") == causes.count(option) == 4
+    assert causes.count("comes twice") == causes.count("with its offset") == causes.count(option) == 5
 
 
 @pytest.mark.parametrize("way, stated", [(way, stated) for way in ("feed", "http", "copy", "kafka")
@@ -197,7 +198,7 @@ def test_a_load_can_state_the_pass(shared_cluster: Cluster, way: str, stated: st
 
 
 @pytest.mark.parametrize("command, refusal", [
-    ("COPY {} FROM STDIN (repeated_hour third)", "must be first, second or in_order"),
+    ("COPY {} FROM STDIN (repeated_hour third)", "must be first, first_ends, second or in_order"),
     ("COPY {} (meter) FROM STDIN (repeated_hour in_order)", "needs the event time"),
     ("COPY {} TO STDOUT (repeated_hour first)", "only for COPY FROM"),
     ("CREATE SUBSCRIPTION s CONNECTION 'bootstrap.servers=127.0.0.1:1' PUBLICATION t "

@@ -12,14 +12,13 @@ import pytest
 from harness.changing_broker import ChangingBroker
 from harness.cluster import Cluster
 from harness.erasure import upgrade
-from harness.known import known_issue, where_it_shows
 from harness.programs import PREVIOUS
 from harness.topics import ChangingTopic
 
-# In Berlin, the fifth to the twelfth are in that hour.
+# In Berlin, the fifth to the twelfth are in that hour, and the thirteenth is its end.
 NIGHT = [datetime(2025, 10, 25, 23, tzinfo=timezone.utc) + step * timedelta(minutes=15) for step in range(16)]
 
-CLEAR = NIGHT[:4] + NIGHT[12:]
+CLEAR = NIGHT[:4] + NIGHT[13:]
 WITH_OFFSETS = """transform = $$
   SELECT (r->>'meter')::int AS meter, (r->>'kw')::int AS kw, r->'extra' AS extra,
          ((r->>'ts') || CASE WHEN (r#>>'{extra,summer}')::boolean THEN '+02' ELSE '+01' END)::timestamptz
@@ -57,7 +56,7 @@ def read_night(topic: ChangingTopic, per_message: int) -> list[str]:
     records = [local(step) for step in range(16)]
     topic.make(log := [json.dumps(records[at:at + per_message]) for at in range(0, 16, per_message)])
     topic.await_commit(len(log))
-    assert stored(topic) == CLEAR and topic.aside() == [("invalid",)] * 8
+    assert stored(topic) == CLEAR and topic.aside() == [("invalid",)] * 9
     return log
 
 
@@ -97,8 +96,7 @@ def test_a_later_zone_does_not_place_the_hour(topic: ChangingTopic, zone: str) -
 @pytest.mark.slow
 @pytest.mark.parametrize("options", [
     pytest.param(WITH_OFFSETS % "+ INTERVAL '1 minute'", id="other keys"),
-    pytest.param("repeated_hour = second", id="other pass", marks=known_issue(
-        "hours-10: a later option that contradicts what 0.5.1 inferred saves a message in both passes"))])
+    pytest.param("repeated_hour = second", id="other pass")])
 def test_a_night_that_0_5_1_inferred_gets_no_other_keys(make_cluster: Callable[..., Cluster],
                                                         options: str) -> None:
     cluster = make_cluster()
@@ -113,13 +111,22 @@ def test_a_night_that_0_5_1_inferred_gets_no_other_keys(make_cluster: Callable[.
         assert stored(topic) == NIGHT and topic.count() == len(records)
         upgrade(cluster)
         refresh(topic, log, options)
-        with where_it_shows():
-            assert stored(topic) == NIGHT and topic.count() == len(records)
+        assert stored(topic) == NIGHT and topic.count() == len(records)
 
 
-@known_issue("hours-11: an interval that ends as the clocks go back is stored an hour late")
+def test_a_later_option_states_the_pass_of_what_this_release_set_aside(topic: ChangingTopic) -> None:
+    topic.make(log := [json.dumps(local(step)) for step in range(8, 16)])
+    topic.await_commit(len(log))
+    assert stored(topic) == NIGHT[13:]
+    refresh(topic, log, "repeated_hour = second")
+    assert stored(topic) == NIGHT[8:]
+
+
 def test_the_end_of_the_first_pass_is_not_taken_for_that_of_the_second(topic: ChangingTopic) -> None:
-    topic.make([json.dumps({"meter": 1, "ts": "2025-10-26 03:00", "kw": kw}) for kw in range(2)])
+    log = [json.dumps([{"meter": 1, "ts": "2025-10-26 03:00", "kw": kw, "extra": {"summer": kw == 0}}])
+           for kw in range(2)]
+    topic.make(log)
     topic.await_commit(2)
-    with where_it_shows():
-        assert topic.node.sql(f"SELECT 1 FROM {topic.table} WHERE kw = 0 AND ts = '2025-10-26 02:00Z'") == []
+    assert stored(topic) == [] and topic.aside() == [("invalid",)] * 2
+    refresh(topic, log, WITH_OFFSETS % "")
+    assert stored(topic) == [NIGHT[8], NIGHT[12]]

@@ -5,6 +5,7 @@
 #include "backup/command/users.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/room.h"
+#include "catalog/model/source_rules.h"
 #include "catalog/model/stacked_views.h"
 #include "partition/clock/client.h"
 #include "upgrade/catalog.h"
@@ -297,7 +298,8 @@ Task<> restore_plain_views(const Session& session, const catalog::State& origina
 // ahead of the backup, and if the original still runs, each would make the other skip messages.
 Task<> restore_sources(const Session& session, const catalog::State& original) {
   using catalog::SourceDef;
-  const auto ids = ids_in(co_await session.state());
+  const catalog::State present = co_await session.state();
+  const auto ids = ids_in(present);
   for (const auto& [name, def] : original.sources) {
     if (def->options.empty()) {
       session.report(fmt::format("Subscription {} was saved without its CONNECTION: create it again", name));
@@ -307,6 +309,11 @@ Task<> restore_sources(const Session& session, const catalog::State& original) {
     source.table = ids.at(catalog::find(original.tables, def->table)->name);
     source.options.erase(SourceDef::kGroup);
     source.options.erase(SourceDef::kOffsetReset);
+    if (original.layout < 8 && present.layout >= 8) {
+      if (source.passes.empty())
+        catalog::add_first_passes(source, *catalog::find(present.tables, source.table));
+      catalog::mark_old_rules(source);
+    }
     co_await session.change({catalog::CreateSource{source}}, [&](const catalog::State& state) {
       const auto made = catalog::find(state.sources, source.name);
       return made && made->table == source.table;

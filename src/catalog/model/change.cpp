@@ -717,8 +717,14 @@ void raise_layout(State& state, uint32_t layout) {
   state.layout = std::max(state.layout, layout);
   for (const auto& [name, def] : begins_readings ? state.sources : ByName<SourceDef>()) {
     SourceDef source = *def;
+    mark_old_rules(source);
     begin_reading(state, source, {});
     put(state.sources, std::move(source));
+  }
+  for (const auto& [name, def] : begins_readings ? state.dropped_sources : ByName<SourceDef>()) {
+    SourceDef source = *def;
+    mark_old_rules(source);
+    put(state.dropped_sources, std::move(source));
   }
 }
 

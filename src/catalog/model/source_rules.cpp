@@ -39,6 +39,7 @@ std::vector<SourceDef::Pass> open_passes(const SourceDef& source, const SourceDe
 // A zone is the same whether the subscription states it or the table does.
 bool is_change(SourceDef::Rule before, SourceDef::Rule after) {
   for (SourceDef::Rule* rule : {&before, &after}) {
+    rule->erase(kMayHaveInferred);
     if (const auto zone = rule->extract(kTableZone)) (*rule)["zone"] = zone.mapped();
   }
   return before != after;
@@ -89,6 +90,10 @@ void add_first_passes(SourceDef& source, const partition::TableDef& table) {
     source.passes[feed] = {{.rule = number_of(rule)}};
     source.rules[number_of(rule)] = rule;
   }
+}
+
+void mark_old_rules(SourceDef& source) {
+  for (auto& [number, rule] : source.rules) rule[kMayHaveInferred] = "true";
 }
 
 bool is_enabled(const SourceDef& source) {

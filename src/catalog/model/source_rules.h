@@ -8,6 +8,9 @@
 namespace millrace::catalog {
 
 inline constexpr const char* kTableZone = "table_zone";
+// Marks a stored rule by which 0.5.1 may have read, and so inferred the pass of a repeated hour. It does not
+// count in the rule's number.
+inline constexpr const char* kMayHaveInferred = "may_have_inferred";
 
 // Some of the subscription's options, and the table's zone.
 SourceDef::Rule rule_of(const SourceDef& source, const partition::TableDef& table);
@@ -22,6 +25,8 @@ std::shared_ptr<const SourceDef> forerunner_of(const State& state, const SourceD
 
 // Puts down to its present rule whatever it read when no passes were kept.
 void add_first_passes(SourceDef& source, const partition::TableDef& table);
+// For a subscription from before layout 8. See kMayHaveInferred.
+void mark_old_rules(SourceDef& source);
 // Opens the next pass of every partition, if the subscription is enabled or has an unfinished reading.
 void begin_reading(const State& state, SourceDef& source, SourceDef::Terms terms);
 // Whether a reader has yet to close a pass of this subscription, which is disabled.

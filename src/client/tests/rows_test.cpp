@@ -28,7 +28,8 @@ TEST_F(RowsTest, RefusesATimeThatItsZoneHasTwiceOrSkips) {
   EXPECT_THROW(add(int64_t{1}, "2026-03-29 02:30 Europe/Berlin"), Error);
   EXPECT_THROW(add(int64_t{1}, "2026-10-25 02:00Z", std::string_view("2026-10-25 02:00 Europe/Berlin")),
                Error);
-  add(int64_t{1}, "2026-10-25 03:00 Europe/Berlin");
+  EXPECT_THROW(add(int64_t{1}, "2026-10-25 03:00 Europe/Berlin"), Error);
+  add(int64_t{1}, "2026-10-25 03:00:01 Europe/Berlin");
   EXPECT_EQ(rows_.take().rows, 1);
 }
 

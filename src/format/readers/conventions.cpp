@@ -52,7 +52,8 @@ void set_decimal(Text value, Options&, Conventions& conventions) {
 constexpr InputOption kOptions[] = {
     {"zone", "ZONE", "The zone of times that name none, such as Europe/Berlin. By default the table's", false,
      set_zone},
-    {"repeated_hour", "first|second|in_order", "The pass of local times in the hour that comes twice", false,
+    {"repeated_hour", "first|first_ends|second|in_order",
+     "The pass of local times in the hour that comes twice", false,
      [](Text value, Options&, Conventions& to) { to.repeated_hour = parse_hour_pass(value); }},
     {"date_order", "dmy|mdy|ymd", "For dates such as 03/04/2027", false,
      [](Text value, Options& values, Conventions&) { values.date_order = parse_date_order(value); }},
@@ -77,14 +78,16 @@ std::span<const InputOption> input_options() { return kOptions; }
 
 HourPass parse_hour_pass(Text text) {
   if (text == "first") return HourPass::kFirst;
+  if (text == "first_ends") return HourPass::kFirstEnds;
   if (text == "second") return HourPass::kSecond;
-  if (text != "in_order") refuse("repeated_hour", "first, second or in_order", text);
+  if (text != "in_order") refuse("repeated_hour", "first, first_ends, second or in_order", text);
   return HourPass::kInOrder;
 }
 
 HourPass parse_hour_pass_of_stream(Text text) {
-  if (text != "first" && text != "second")
-    refuse("repeated_hour", "first or second here, since in_order needs a whole file or request", text);
+  if (text != "first" && text != "first_ends" && text != "second")
+    refuse("repeated_hour", "first, first_ends or second here, since in_order needs a whole file or request",
+           text);
   return parse_hour_pass(text);
 }
 

@@ -10,15 +10,17 @@
 
 namespace millrace::format {
 
-// Which pass a load's local times are in, where clocks go back and an hour comes twice.
+// Which pass a load's local times are in, where clocks go back and an hour comes twice. The hour's end is
+// unclear too, since a meter that stamps the ends of intervals writes it after each pass.
 enum class HourPass : uint8_t {
-  kUnstated,  // Such a time is invalid.
-  kFirst,
+  kUnstated,   // Such a time is invalid.
+  kFirst,      // But for the hour's end, which is as the clocks show it: after the second pass.
+  kFirstEnds,  // The times are the ends of intervals, so the hour's end is that of the first pass.
   kSecond,
   kInOrder,  // The input has both passes, and the order of its rows tells them apart.
 };
 
-// "first", "second" or "in_order". Throws kInvalidParameter.
+// "first", "first_ends", "second" or "in_order". Throws kInvalidParameter.
 HourPass parse_hour_pass(std::string_view text);
 // The same for a stream without end, whose rows cannot wait for later ones. It refuses "in_order".
 HourPass parse_hour_pass_of_stream(std::string_view text);

@@ -30,6 +30,23 @@ Kind kind_of(std::string_view text, Options values) {
   return wall ? values.zone.At(absl::UTCTimeZone().At(*wall).cs).kind : Kind::UNIQUE;
 }
 
+// How long the repeated hour is that ends just at `wall`, or zero. No clock shows that time twice, but a
+// meter that stamps the ends of intervals writes it as the clocks go back, and again an hour later.
+absl::Duration hour_ending_at(absl::Time wall, const absl::TimeZone& zone) {
+  const absl::TimeZone::CivilInfo time = absl::UTCTimeZone().At(wall);
+  if (time.subsecond != absl::ZeroDuration() || time.cs.second() != 0) return absl::ZeroDuration();
+  const absl::TimeZone::TimeInfo before = zone.At(time.cs - 1);
+  const bool is_end = before.kind == Kind::REPEATED && zone.At(time.cs).kind == Kind::UNIQUE;
+  return is_end ? before.post - before.pre : absl::ZeroDuration();
+}
+
+// The same for a valid timestamp, in microseconds.
+int64_t hour_ending_at(std::string_view text, Options values) {
+  values.zone = zone_named_in(text, values.date_order).value_or(values.zone);
+  const std::optional<absl::Time> wall = wall_time(text, values);
+  return wall ? absl::ToInt64Microseconds(hour_ending_at(*wall, values.zone)) : 0;
+}
+
 }  // namespace
 
 bool is_local_time(std::string_view text, const Options& values) {
@@ -46,6 +63,12 @@ MissingZone::MissingZone(std::string_view time)
 void refuse_unclear_time(absl::Time wall, const absl::TimeZone& zone) {
   const absl::CivilSecond time = absl::ToCivilSecond(wall, absl::UTCTimeZone());
   const auto kind = zone.At(time).kind;
+  if (hour_ending_at(wall, zone) != absl::ZeroDuration()) {
+    throw Error(
+        kInvalidDatetime,
+        "{} may be the end of either pass of an hour that comes twice in {}, so write it with its offset",
+        absl::FormatCivilTime(time), zone_name(zone));
+  }
   if (kind == absl::TimeZone::TimeInfo::UNIQUE) return;
   throw Error(kInvalidDatetime, "{} {} in {}, so write it with its offset", absl::FormatCivilTime(time),
               kind == absl::TimeZone::TimeInfo::REPEATED ? "comes twice" : "is skipped", zone_name(zone));
@@ -60,8 +83,12 @@ void refuse_unclear_time(std::string_view text, Options values) {
 
 int64_t parse_in_pass(std::string_view text, const Options& values, HourPass pass) {
   const int64_t later = parse_timestamp(text, values);
-  if ((pass == HourPass::kFirst || pass == HourPass::kSecond) && kind_of(text, values) == Kind::REPEATED)
-    return pass == HourPass::kFirst ? parse_earliest(text, values) : later;
+  if (pass != HourPass::kUnstated && pass != HourPass::kInOrder) {
+    if (kind_of(text, values) == Kind::REPEATED)
+      return pass == HourPass::kSecond ? later : parse_earliest(text, values);
+    if (const int64_t hour = hour_ending_at(text, values); hour != 0)
+      return pass == HourPass::kFirstEnds ? later - hour : later;
+  }
   refuse_unclear_time(text, values);
   return later;
 }
@@ -97,7 +124,7 @@ int64_t LocalTimes::place(std::string_view text, int64_t micros, bool may_be_end
     return place_unclear(text);
   if (values_.zone == absl::UTCTimeZone()) return micros;
   const std::optional<ClockChange>& change = changes_.near(micros);
-  if (!change || micros < change->at || micros >= change->at + std::abs(change->back_by)) return micros;
+  if (!change || micros < change->at || micros > change->at + std::abs(change->back_by)) return micros;
   if (change->back_by > 0)
     return conventions_.repeated_hour == HourPass::kInOrder ? micros : place_unclear(text);
   if ((may_be_end && micros == change->at) || kind_of(text, values_) != Kind::SKIPPED) return micros;
@@ -108,7 +135,7 @@ int64_t LocalTimes::place(std::string_view text, int64_t micros, bool may_be_end
 int64_t LocalTimes::place_unclear(std::string_view text) const try {
   return parse_in_pass(text, values_, conventions_.repeated_hour);
 } catch (const Error& error) {
-  if (kind_of(text, values_) != Kind::REPEATED) throw;
+  if (kind_of(text, values_) != Kind::REPEATED && hour_ending_at(text, values_) == 0) throw;
   throw Error(error.code(), "{}{}", error.message(),
               remedies(zone_named_in(text, values_.date_order).value_or(values_.zone)));
 }
@@ -117,10 +144,13 @@ int64_t LocalTimes::place_unclear(std::string_view text) const try {
 std::string LocalTimes::remedies(const absl::TimeZone& zone) const {
   if (conventions_.repeated_hour == HourPass::kInOrder)
     return conventions_.advise("to have it placed by the rows around it", "zone", zone_name(zone));
-  if (is_copy_) return "; or to state its pass, give the option repeated_hour first, second or in_order";
+  const std::string ends = ". If the times are the ends of intervals, the first pass is first_ends";
+  if (is_copy_)
+    return "; or to state its pass, give the option repeated_hour first, second or in_order" + ends;
   if (conventions_.spelling == Conventions::Spelling::kHasNoOptions)
-    return "; or to state its pass, give a transform that adds the offset, or repeated_hour first or second";
-  return conventions_.advise("or to state its pass", "repeated_hour", "first, second or in_order");
+    return "; or to state its pass, give a transform that adds the offset, or repeated_hour first or second" +
+           ends;
+  return conventions_.advise("or to state its pass", "repeated_hour", "first, second or in_order") + ends;
 }
 
 }  // namespace millrace::format

@@ -185,8 +185,10 @@ std::optional<Pass> RepeatedHour::pass_of(uint64_t row, uint64_t series, int64_t
     if (number >= second_from) return Pass::kSecond;
   }
   if (position == length_ && known.went_back && !has_interval_ends_) return Pass::kSecond;
-  // The end of the hour is an ordinary time, unless something says that it may be the end of an interval.
-  const bool is_ordinary = !known.has_inner_row && known.second_rows == 0 && !has_interval_ends_;
+  // The end of the hour is an ordinary time in a series that skips the hour, unless something says that it
+  // may be the end of an interval. But the input must show that its second pass is not still to come.
+  const bool is_ordinary = !known.has_inner_row && known.second_rows == 0 && !has_interval_ends_ &&
+                           (order_.has_left || has_unlike_passes_);
   return is_ordinary ? std::optional(Pass::kSecond) : std::nullopt;
 }
 

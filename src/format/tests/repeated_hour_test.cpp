@@ -149,11 +149,33 @@ Loaded load_with_another_time(const Export& form, const std::function<int64_t()>
 TEST(RepeatedHour, WithoutAStatedPassEveryTimeInItIsRefusedAndNothingWaits) {
   const Export form{900, 3, true, false};
   const Loaded loaded = load(form.text(form.night()), 200, false, HourPass::kUnstated);
-  EXPECT_EQ(std::tuple(loaded.refused, loaded.wrong), std::tuple(3 * 8, 0));
+  EXPECT_EQ(std::tuple(loaded.refused, loaded.wrong), std::tuple(3 * 9, 0));
   EXPECT_EQ(loaded.before_the_end, form.night().size() - loaded.refused);
   const Loaded other =
       load("meter,ts,truth,other\n1,2025-10-26 01:45,0,2025-10-26 02:00\n", 200, true, HourPass::kUnstated);
   EXPECT_EQ(other.refused, 1);
+}
+
+TEST(RepeatedHour, ItsEndIsNeverTakenForTheSecondPassUnasked) {
+  for (const Export& form : exports()) {
+    const Night night = form.night();
+    EXPECT_EQ(load(form.text(night), 200, false, HourPass::kUnstated).wrong, 0);
+    // A live meter sends each reading by itself.
+    for (const HourPass pass : {HourPass::kUnstated, HourPass::kInOrder})
+      EXPECT_EQ(load(form.text({{0, 0}}), 200, false, pass).refused, 1);
+    Night first;
+    Night second;
+    for (const Reading& row : night)
+      (row.second < (form.has_interval_ends ? 1 : 0) ? first : second).push_back(row);
+    const HourPass pass = form.has_interval_ends ? HourPass::kFirstEnds : HourPass::kFirst;
+    EXPECT_EQ(load(form.text(first), 200, false, pass).right, first.size());
+    EXPECT_EQ(load(form.text(second), 200, false, HourPass::kSecond).right, second.size());
+  }
+  const std::string clear = fmt::format(
+      "meter,ts,truth\n1,2025-10-26 03:00+02,{}\n1,2025-10-26 03:00 CET,{}\n1,2025-10-26 03:00:01,{}\n"
+      "1,2025-10-27 03:00,{}\n",
+      kChange, kChange + kHour, kChange + kHour + 1, kChange + 25 * kHour);
+  EXPECT_EQ(load(clear, 200, false, HourPass::kUnstated).right, 4);
 }
 
 TEST(RepeatedHour, AStatedPassPlacesEveryLocalTimeInItAndNoOther) {
