@@ -7,4 +7,5 @@
 - **Fix.** The check excuses an empty window only if both hold: after the read began, a subscriber was told that a running write held the watermark before the window's end; and no record in its last slide was known to be saved.
 - **A second reader** found it sound for this seed, and looser than it could be: a stale notice counts, and records beyond the window's end are ignored.
   The long hold is probably that of a dead sender, whose 30 s begin again with each new leader of the clock. That was not confirmed.
+- **Tightened since.** The excuse ends once any subscriber has been told, before the read, of a watermark at or past the window's end.
 - **Rejected.** Asking the clock during the read would be exact, but would have shifted every seed's schedule, and so hidden this failure instead of judging it.

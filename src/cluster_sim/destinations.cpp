@@ -1,5 +1,7 @@
 #include "cluster_sim/destinations.h"
 
+#include <absl/strings/str_split.h>
+
 #include <ranges>
 #include <set>
 
@@ -134,6 +136,16 @@ void Destinations::cut() {
       if (log[first].fate == Stored::Fate::kCommitted) on_cut(log[first].message);
     }
   }
+}
+
+std::optional<Timestamp> Destinations::in_doubt_through() const {
+  const auto& [log, first] = partitions_.front();
+  if (first == 0) return std::nullopt;
+  const auto left =
+      std::ranges::find(log.begin() + first, log.end(), Stored::Fate::kCommitted, &Stored::fate);
+  if (left == log.end()) return kEndOfTime;
+  const std::vector<std::string> words = absl::StrSplit(left->headers.at(publication::kOriginHeader), ' ');
+  return timestamp(std::stoll(words.at(2)));
 }
 
 Task<Result<HttpResponse>> Destinations::post(Runtime& runtime, HttpRequest request) {

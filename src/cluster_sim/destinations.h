@@ -15,6 +15,9 @@ class Destinations {
   // These do at once what Kafka does now and then.
   void compact();
   void cut();
+  // The latest window that a log's deleted messages may be of, as the first that is left says. Nobody can
+  // tell more, nor whether they had been aborted. Nothing if none has been deleted.
+  std::optional<Timestamp> in_doubt_through() const;
   void widen() { partitions_.emplace_back(); }
 
   // While it is set, calls fail before or after they take effect, and requests arrive after later ones.

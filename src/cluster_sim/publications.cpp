@@ -117,10 +117,15 @@ void Publications::take_message(const publication::TopicMessage& message) {
 }
 
 void Publications::take_clear(const publication::TopicMessage& message) {
-  require(is_cut_, "the topic got {}, though it has lost no message", message.value);
+  const std::optional<Timestamp> in_doubt_through = stage_.nodes.destinations.in_doubt_through();
+  require(in_doubt_through.has_value(), "the topic got {}, though it has lost no message", message.value);
   ++stage_.counters["clears_logged"];
   simdjson::dom::parser parser;
   const Json clear = parser.parse(message.value);
+  for (auto window = in_topic_.upper_bound(*in_doubt_through); window != in_topic_.end(); ++window) {
+    require(!clears(clear, window->first), "the topic got {}, though it has all messages of the window to {}",
+            message.value, show(window->first));
+  }
   std::erase_if(in_topic_, [&](const auto& window) { return clears(clear, window.first); });
   std::erase_if(last_rows_, [&](const auto& row) { return clears(clear, row.first.first); });
 }

@@ -219,11 +219,15 @@ void SqlClients::judge_all() const {
     const auto was_open = [&](const auto& held) {
       return held.first < sighting.end && held.second >= sighting.due.elapsed;
     };
+    const auto was_closed = [&](const auto& told) {
+      return told.first >= sighting.end && told.second < sighting.due.elapsed;
+    };
     const Ledger& readings = stage_.model.readings;
     const auto was_saved = [&](const auto& record) {
       return readings.known_state(record.first, sighting.due).version > 0;
     };
     return std::ranges::any_of(stage_.held_by_writes, was_open) &&
+           std::ranges::none_of(stage_.told_watermarks, was_closed) &&
            std::ranges::none_of(readings.within({sighting.end - sighting.view->slide, sighting.end}),
                                 was_saved);
   };

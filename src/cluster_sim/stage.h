@@ -85,6 +85,7 @@ struct Stage {
   // A running write can keep the watermark behind that progress. This has each watermark at which one did,
   // and when a subscriber was last told so.
   std::map<Timestamp, Duration> held_by_writes;
+  std::map<Timestamp, Duration> told_watermarks;  // When a subscriber was first told of each.
   bool healed = false;
   Duration healed_at = Duration::max();
   Duration healthy_at = Duration::max();  // When `status --wait` returned after that.

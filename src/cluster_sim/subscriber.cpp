@@ -63,6 +63,7 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
   sent_through_ = cursor_.empty() ? kBeginningOfTime : window::Cursor::parse(cursor_).through;
   reading_on_ = at;
   const Duration subscribed_at = reading_since_ = stage_.world.elapsed();
+  Duration stalled_for{};  // Just before the present read.
   try {
     const auto subscription = node.windows.subscribe(std::move(request));
     while (seat == seat_.number()) {
@@ -70,16 +71,24 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
       if (seat != seat_.number() || !machine.running()) co_return;
       if (cursor_.empty()) began_at_ = stage_.model.now();
       for (const window::EventPtr& event : events) stage_.check([&] { take(*event); });
+      stalled_for = 0s;
       if (!dawdles_ || stage_.healed || !stage_.random.chance(0.05)) continue;
       ++stage_.counters["subscribers_stalled"];
       reading_since_ = Duration::max();
+      const Duration stalled_at = stage_.world.elapsed();
       co_await sleep(machine.runtime(), stage_.random.between(1s, 15s));
+      stalled_for = stage_.world.elapsed() - stalled_at;
       if (seat == seat_.number()) reading_since_ = stage_.world.elapsed();
     }
   } catch (const Error& error) {
     if (seat != seat_.number() || !machine.running()) co_return;
     if (error.message().starts_with("VACUUM has ended")) {
-      if (!dawdles_ && stage_.world.elapsed() - subscribed_at < 1min)
+      // One that reads has a minute to catch up with an erasure, which is too little only amid faults.
+      const Duration asked_by = stage_.world.elapsed() - 1min;
+      const auto was_sent = [&](const Erasure& erasure) { return erasure.sent_at.elapsed <= asked_by; };
+      const bool may_have_lagged = subscribed_at <= asked_by && asked_by < stage_.healed_at &&
+                                   std::ranges::any_of(stage_.model.erasures(), was_sent);
+      if (stalled_for < 5s && !may_have_lagged)
         stage_.fail("VACUUM has ended a subscriber that kept reading");
       ++stage_.counters["subscriptions_ended_by_vacuum"];
       co_return seat_.leave();
@@ -142,6 +151,7 @@ void Subscriber::take_progress(const window::Event& event) {
                 show(event.watermark.value_or(kBeginningOfTime)), fmt::join(event.waiting_for, ", "));
   if (std::ranges::count(event.waiting_for, fmt::format("feed {}", partition::Holds::kWrites)) > 0)
     stage_.held_by_writes[event.watermark.value_or(kBeginningOfTime)] = stage_.world.elapsed();
+  if (event.watermark) stage_.told_watermarks.try_emplace(*event.watermark, stage_.world.elapsed());
   if (event.final_through > final_through_ && !passed_by_) passed_by_ = event.view->replacement;
   pass_through(event.final_through.value_or(kBeginningOfTime));
   sent_through_ = std::max(sent_through_, event.final_through.value_or(kBeginningOfTime));

@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 
 from .actor import Actor, now_ms
-from .history import TableRead
+from .history import CopyDrop, TableRead
 from .readers import record_of
 from .schema import SITES
 
@@ -24,4 +24,6 @@ class Archivist(Actor):
                 rows = self.insist(f"SELECT * FROM restored WHERE site = {site}")
                 self.run.recorder.add(TableRead(start, end, 0, 0, now_ms() * 2, "site", site,
                                                 [record_of(row) for row in rows], restored=True))
+            start = time.time()
             self.insist("DROP TABLE IF EXISTS restored")
+            self.run.recorder.add(CopyDrop(start, time.time()))

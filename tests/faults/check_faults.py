@@ -6,8 +6,9 @@ import re
 from collections.abc import Iterator
 from statistics import median_low
 
-from .history import (KILLED, LATENESS_MS, Audit, Breakdown, Command, Count, Fault, History, Isolation,
-                      Outage, Progress, Refusal, Subscription, TableRead, Window, Write)
+from .history import (KILLED, LATENESS_MS, Audit, Breakdown, Command, CopyDrop, Count, Fault, Finalizing,
+                      History, Isolation, Outage, Progress, Refusal, Subscription, TableRead, Window,
+                      Write)
 from .ledger import Ledger, Rise
 from .stopwatch import hindrances
 from .verdict import Verdict
@@ -18,8 +19,9 @@ MEDIAN_SPAN_S, MEDIAN_RECORDS_LEAST = 1, 5
 FAILOVER_S, RETRY_S = 2, 0.5
 OTHER_CODES = {"UPDATE": "40003", "SET statement_timeout": "57014"}   # By how the statement starts.
 # The clients can make a backup start over again and again. The error names only the last cause.
-OUTRUN_BACKUP = (r"(table (widening_\d+|restored) has been (dropped|altered)|upgrade has been finalized), "
-                 r"and the backup has begun 3 times")
+OUTRUN_BACKUP = r"table (widening_\d+|restored) has been (dropped|altered), and the backup has begun 3 times"
+OUTRUN_BY_FINALIZING = "upgrade has been finalized, and the backup has begun 3 times"
+LOST_RECEIPTS_OF_A_COPY = "when it was dropped (it is only a copy"
 DISK_NEWS_S = 5   # Until a node has seen that its disk has room again.
 
 
@@ -68,11 +70,24 @@ def had_no_room_to_spill(history: History, refusal: Refusal) -> bool:
             and had_fault(history, ["full_disk"], refusal.start, refusal.end))
 
 
+def may_have_lost_receipts(history: History) -> bool:
+    """Only a copy that was dropped during a fault can have left its erasures unknown."""
+    faults: list[Fault | Outage] = [*history.all(Fault), *history.all(Outage)]
+    return any(fault.start < drop.end and drop.start < fault.end + FAILOVER_S
+               for drop in history.all(CopyDrop) for fault in faults)
+
+
 def may_fail(history: History, command: Command) -> bool:
     if "SQLSTATE 57P03" in command.error:
         return True
+    if command.name == "backup" and OUTRUN_BY_FINALIZING in command.error:
+        return any(each.start < command.end and command.start < each.end for each in history.all(Finalizing))
     if command.name == "backup":
         return bool(re.search(OUTRUN_BACKUP, command.error))
+    if LOST_RECEIPTS_OF_A_COPY in command.error:
+        # The last restore is tried without --erasures-of-copies, and then with it.
+        restores = [each for each in history.all(Command) if each.name == "restore"]
+        return [command] == restores[-2:-1] and may_have_lost_receipts(history)
     return "SQLSTATE 58030" in command.error and had_fault(history, ["full_disk", "failing_disk"],
                                                            command.start - DISK_NEWS_S, command.end)
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import time
+from functools import partial
 from typing import Any
 
 from .actor import Run
@@ -51,8 +52,10 @@ def inspect_restored(clerk: Clerk, elsewhere: Run) -> None:
         clerk.pause("a backup")
     name, grid = clerk.backups[len(clerk.backups) // 2]
     inspector = Inspector(elsewhere, "inspector", grid)
-    # Nobody erases from the run's copies, and one that is dropped during a fault cannot say so.
-    if not inspector.command("restore", clerk.location(), "--backup", name, "--erasures-of-copies=ignore"):
+    # Nobody erases from the run's copies, but one that was dropped during a fault cannot say so. The checker
+    # excuses a first failure for that cause alone.
+    restore = partial(inspector.command, "restore", clerk.location(), "--backup", name)
+    if not restore() and not restore("--erasures-of-copies=ignore"):
         raise RuntimeError("a restore failed without a fault")
     grid.expire(inspector.retained_from())
     grid.recompute()

@@ -385,6 +385,20 @@ class AuditLog:
 
 
 @dataclass
+class Finalizing:
+    """From the first call of `millrace upgrade --finalize` until one has succeeded."""
+    start: float
+    end: float
+
+
+@dataclass
+class CopyDrop:
+    """From the first try to drop a restored copy of `readings` until one has succeeded."""
+    start: float
+    end: float
+
+
+@dataclass
 class Breakdown:
     """A node ended by itself, or the cluster did not heal."""
     at: float
@@ -395,7 +409,8 @@ KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, V
                                           Progress, Refusal, Stored, RecentWrite, RecentRead, RollupRead,
                                           RecentFinal, NamedWrite, Transfer, Audit, Fault, Outage, Isolation,
                                           Breakdown, Command, Publication, Delivery, GridRead, GridWindow,
-                                          GridFollower, SummarizedRead, Trespass, AuditLog)}
+                                          GridFollower, SummarizedRead, Trespass, AuditLog,
+                                          Finalizing, CopyDrop)}
 E = TypeVar("E")
 
 

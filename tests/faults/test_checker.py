@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from .check import check
-from .check_faults import assured_progress
+from .check_faults import LOST_RECEIPTS_OF_A_COPY, OUTRUN_BY_FINALIZING, assured_progress
 from .history import (LATENESS_MS, PASSWORD, Audit, AuditLog, Breakdown, Call, Command, Count, Delivery,
                       Fault, GridFollower, GridRead, GridWindow, History, Isolation, NamedWrite, Outage,
                       Progress, Publication, RecentFinal, RecentRead, RecentWrite, Record, Refusal,
@@ -111,6 +111,8 @@ def test_an_honest_history_passes() -> None:
     ("3: a follower of the grid is left", add(Delivery(14.0, "g", 7200, True, [[1, 1, 5]], []))),
     ("6: only a fault fails a backup", change("command", error="SQLSTATE 58030")),
     ("6: only a fault fails a backup", change("command", status=-6)),
+    ("6: only a fault fails a backup", change("command", name="backup", error=OUTRUN_BY_FINALIZING)),
+    ("6: only a fault fails a backup", change("command", error=LOST_RECEIPTS_OF_A_COPY)),
     ("6: an error says to try again", add(Refusal(101, 102, 0, "CALL erase", 409, "40003"))),
     ("6: an error says to try again", change("named", status=400)),
     ("1: a transaction is whole", change("audit", credits=[1])),

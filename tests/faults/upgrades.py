@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 
 from harness.cluster import PROGRAM, eventually
 from harness.programs import PREVIOUS
 
-from .history import Fault
+from .history import Fault, Finalizing
 from .nemesis import Nemesis
 
 OTHER_KINDS = ["kill", "depose", "old_disk", "empty_disk"]
@@ -32,8 +33,9 @@ class Upgrader(Nemesis):
     def finalize(self) -> None:
         while self.running_previous():
             self.upgrade(0)
-        cluster = self.victims.cluster
+        cluster, start = self.victims.cluster, time.time()
         eventually(lambda: cluster.run("upgrade", "--finalize", "--yes", check=False).returncode == 0)
+        self.recorder.add(Finalizing(start, time.time()))
 
     def go_on(self) -> None:
         """Each of the other faults strikes the finalized cluster too."""
