@@ -41,6 +41,7 @@ The first version of that both missed tombstones and stopped too often ([modes-1
 
 What remains is the time before the upgrade. If a partition has been cut and has no message of an earlier window, nothing shows what it had, and a change that may remove a row of that time stops the publication.
 Sending 0.5.1's header there would keep it running, but would bring N4 back for consumers that go by keys.
+That is modes-3, and `test_it_goes_on_if_the_topic_has_all_messages_of_the_changed_window` shows it as a known issue.
 
 ## What was not tried
 

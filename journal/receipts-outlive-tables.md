@@ -23,7 +23,7 @@ An erasure could fall between a drop's collection and its commit, and still succ
 | A mark in the catalog before the collection | Two commits for a drop, and somebody must clear the mark of one that failed |
 | **The catalog's leader collects, and `erase` asks it last** | One round trip for each call, and nothing is stored. Chosen |
 
-So `erase` now needs the catalog's majority. Until an upgrade is finalized the leader may run 0.5.1, and the gap stays as that release has it.
+So `erase` now needs the catalog's majority. Until an upgrade is finalized the leader may run 0.5.1, and while it does the gap stays as that release has it.
 
 Reading every backup's receipts was the first plan. A year of daily backups would then have each partition load 365 files, where the last has all that the others have.
 

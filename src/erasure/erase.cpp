@@ -116,7 +116,7 @@ class Erasure {
     co_await tell_nodes();
     // A DROP TABLE may have collected the receipts before these, and a restore would then bring the keys
     // back.
-    if (is_finalized()) co_await catalog::confirm_receipts(router_.rpc(), context_.catalog, table_->id);
+    co_await catalog::confirm_receipts(router_.rpc(), context_.catalog, table_->id);
     co_return warnings_;
   }
 

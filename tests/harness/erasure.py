@@ -85,6 +85,14 @@ def previous_release(cluster: Cluster) -> Cluster:
     return cluster
 
 
+def unfinalized(cluster: Cluster) -> Cluster:
+    """Forms it of that release's nodes, and starts them again as this release."""
+    for node in previous_release(cluster).nodes:
+        node.program = None
+    cluster.restart()
+    return cluster
+
+
 def release_0_5_0(cluster: Cluster) -> Cluster:
     """Forms it of that release's nodes. They serve no later release's commands, so it uses their own."""
     cluster.program = RELEASE_0_5_0

@@ -6,9 +6,10 @@ from collections.abc import Callable
 import psycopg
 import pytest
 
-from harness.cluster import PROGRAM, Cluster, eventually
+from harness.cluster import Cluster, eventually
+from harness.erasure import unfinalized
+from harness.known import known_issue, where_it_shows
 from harness.meters import START, at, reading, retention_from
-from harness.programs import PREVIOUS
 from harness.published import Alarms, Destinations, copy_at
 from harness.receiver import Post, Receiver
 
@@ -92,13 +93,7 @@ def test_such_a_change_is_not_skipped_while_retention_waits_for_the_watermark(
 
 def test_before_finalizing_such_a_window_stays_in_reads_too(make_cluster: Callable[..., Cluster],
                                                             destinations: Destinations) -> None:
-    cluster, receiver = make_cluster(), destinations.receiver
-    for node in cluster.nodes:
-        node.program = PREVIOUS
-    cluster.form()
-    for node in cluster.nodes:
-        node.program = PROGRAM
-    cluster.restart()
+    cluster, receiver = unfinalized(make_cluster()), destinations.receiver
     alarms = change_while_down(cluster, destinations, "erasure", "2 hours")
     eventually(lambda: not alarms.node.sql(f"SELECT 1 FROM {alarms.table} WHERE ts < '{at(-10)}'"), 120)
     assert alarms.rows() == CHANGED and "behind" in held_by(alarms)
@@ -113,6 +108,17 @@ def test_a_publication_stops_if_it_cannot_send_such_a_change(cluster: Cluster,
                                                              destinations: Destinations) -> None:
     alarms = change_and_expire(cluster, destinations, "erasure", "0")
     eventually(lambda: alarms.status("state = 'stopped' AND error LIKE 'retention has removed%'"))
+
+
+@known_issue("before-finalizing: a publication whose hold has run out skips a change of an expiring window")
+def test_before_finalizing_it_stops_or_sends_the_change(make_cluster: Callable[..., Cluster],
+                                                        destinations: Destinations) -> None:
+    alarms = change_and_expire(unfinalized(make_cluster()), destinations, "erasure", "0")
+    alarms.close_window(3510, {2: 10})
+    stopped = "state = 'stopped'"
+    eventually(lambda: alarms.status(stopped) or (at(3510), 2) in copy_at(destinations.receiver))
+    with where_it_shows():
+        assert alarms.status(stopped) or (at(10), 1) not in copy_at(destinations.receiver)
 
 
 @pytest.mark.parametrize("hold", ["0", "2 hours"])

@@ -7,7 +7,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.cluster import PROGRAM, Cluster
+from harness.cluster import PROGRAM, Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, reading
 from harness.programs import PREVIOUS
 from harness.published import Alarms, Destinations
@@ -129,6 +130,23 @@ def test_it_stops_if_a_row_may_have_left_a_window_that_its_cursor_had_not_passed
     ended.set()
     alarms.delete_unseen(cluster, meter=1, seconds=15)
     alarms.await_stop("Kafka has deleted messages")
+
+
+@known_issue("modes-3: nothing shows which windows a cut partition had before the upgrade")
+def test_it_goes_on_if_the_topic_has_all_messages_of_the_changed_window(cluster: Cluster,
+                                                                        destinations: Destinations) -> None:
+    alarms = begin(Alarms(cluster[0]), destinations)
+    destinations.broker.cut("t")
+    alarms.close_window(20, {1: 10, 2: 10})
+    destinations.await_copy(alarms, 4)
+    run(cluster, PROGRAM)
+    alarms.disable()
+    sent = len(destinations.broker.delivered)
+    alarms.delete_unseen(cluster, meter=1, seconds=15)
+    eventually(lambda: len(destinations.broker.delivered) > sent or alarms.status("state = 'stopped'"))
+    with where_it_shows():
+        assert alarms.status("state") != "stopped"
+    destinations.await_copy(alarms, 3)
 
 
 def test_it_notices_partitions_that_were_added_while_no_sender_ran(cluster: Cluster,

@@ -11,6 +11,8 @@ from functools import partial
 import pytest
 
 from harness.cluster import Cluster, eventually
+from harness.erasure import unfinalized
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, reading, subscribe
 from harness.postgres import ask
 
@@ -63,6 +65,22 @@ def test_a_meter_is_in_one_group_of_each_revision(cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("options", ["", "WITH (retention = '1 year')"], ids=["view", "rollup"])
 def test_views_on_views_join_one_price_while_a_node_is_lost(cluster: Cluster, options: str) -> None:
+    expect_one_price(cluster, options)
+
+
+@pytest.mark.slow
+@known_issue("before-finalizing: a window can join two versions of a dimension", repeats=False)
+def test_they_join_one_price_before_finalizing(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = unfinalized(make_cluster())
+    with where_it_shows(TwoPrices):
+        expect_one_price(cluster, "")
+
+
+class TwoPrices(AssertionError):
+    pass
+
+
+def expect_one_price(cluster: Cluster, options: str) -> None:
     """All meters have the same price, which keeps changing."""
     meters, node = Meters(cluster[0], view=False, partitions=12), cluster[0]
     node.sql("CREATE TABLE price (since timestamptz PRIMARY KEY, cents int) WITH (valid_from = 'since')")
@@ -93,7 +111,8 @@ def test_views_on_views_join_one_price_while_a_node_is_lost(cluster: Cluster, op
                 if step == 20:
                     pool.submit(cluster[2].kill)
                 for view in "above", "v":
-                    assert set(eventually(partial(read, view))) == {("0",)}
+                    if (spreads := set(eventually(partial(read, view)))) != {("0",)}:
+                        raise TwoPrices(view, spreads)
         finally:
             has_ended.set()
         changing.result()

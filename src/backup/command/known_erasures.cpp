@@ -15,6 +15,7 @@ using partition::PartitionId;
 using partition::TableId;
 
 constexpr std::string_view kNeedsOperator = "55000";
+constexpr uint32_t kLayoutOfDroppedReceipts = 7;
 constexpr Duration kCollectTimeMax = 1min;
 constexpr Duration kPatience = 30s;  // For partitions that do not answer.
 constexpr Duration kRetryPause = 200ms;
@@ -121,11 +122,13 @@ class Sources {
 class Search {
  public:
   Search(const Archive* archive, const RestoreOptions& options, const partition::TableDef& table,
-         uint64_t cluster)
+         const State& saved)
       : archive_(archive),
         options_(options),
         table_(table),
-        ancestry_(ancestry_of(cluster, table.id, table.ancestry)) {}
+        saved_(saved),
+        ancestry_(ancestry_of(saved.cluster, table.id, table.ancestry)),
+        would_keep_receipts_(saved.layout >= kLayoutOfDroppedReceipts) {}
 
   const partition::TableDef& table() const { return table_; }
 
@@ -134,6 +137,12 @@ class Search {
       if (Sources* sources = sources_for(state, dropped->table, *dropped))
         sources->add(state, *dropped, true);
     }
+    if (state.cluster != saved_.cluster || state.version < saved_.version) return;
+    const bool exists = catalog::find(state.tables, table_.id) != nullptr;
+    const auto is_own = [&](const auto& dropped) { return dropped->table == table_.id; };
+    is_dropped_ |= !exists;
+    would_keep_receipts_ |= exists ? state.layout >= kLayoutOfDroppedReceipts
+                                   : std::ranges::any_of(state.dropped_receipts, is_own);
   }
 
   void add_files(const std::string& backup, const Contents& contents) {
@@ -176,6 +185,11 @@ class Search {
   Task<KnownReceipts> finish(Timestamp began_at, std::vector<Error>& gaps) const {
     KnownReceipts known;
     co_await own_.read(archive_, judged_, known, gaps);
+    if (is_dropped_ && !would_keep_receipts_) {
+      gaps.push_back(Error(kNeedsOperator,
+                           "{} has been dropped, perhaps by release 0.5.0, which kept none of them",
+                           table_.name));
+    }
     for (const auto& [identity, copy] : copies_) {
       KnownReceipts of_copy;
       const size_t known_gaps = gaps.size();
@@ -253,7 +267,11 @@ class Search {
   const Archive* archive_;
   const RestoreOptions& options_;
   const partition::TableDef& table_;
+  const State& saved_;  // The restored backup's catalog.
   partition::Ancestry ancestry_;
+  // A drop that leaves no receipts shows that there were none, but only if it would have kept them.
+  bool would_keep_receipts_;
+  bool is_dropped_ = false;
   Sources own_;
   Sources judged_;
   std::map<uint64_t, Copy> copies_;  // By identity.
@@ -310,7 +328,7 @@ Task<std::map<TableId, KnownReceipts>> find_known_erasures(const Session& sessio
   std::vector<Search> searches;
   for (const partition::TablePtr& table : tables) {
     if (catalog::keeps_receipts(*table))
-      searches.emplace_back(archive, options, *table, contents.catalog.cluster).add_restored(contents);
+      searches.emplace_back(archive, options, *table, contents.catalog).add_restored(contents);
   }
   std::vector<Error> gaps;
   if (archive != nullptr && !searches.empty())

@@ -1,5 +1,6 @@
 #include "catalog/replication/receipts.h"
 
+#include "base/finalized.h"
 #include "base/unexpected.h"
 #include "catalog/model/dropped_receipts.h"
 #include "partition/routing/erasure.h"
@@ -11,6 +12,12 @@ using partition::ErasureCommand;
 
 constexpr Duration kConfirmPatience = kReceiptsPatience + 3s;  // A drop, and a failover.
 constexpr Duration kRetryPause = 50ms;
+
+void check_exists(bool exists) {
+  if (exists) return;
+  throw Error(sqlstate::kUndefinedTable,
+              "the table was dropped meanwhile, so erase the keys again if it is ever restored");
+}
 
 }  // namespace
 
@@ -77,12 +84,12 @@ Task<> confirm_receipts(Rpc& rpc, Service& catalog, partition::TableId table) {
     for (const std::shared_ptr<const State> state = catalog.state(); const Address& keeper : state->keepers) {
       if (!rpc.can_reach(keeper)) continue;
       const Result<bool> exists = co_await rpc.call(keeper, AwaitDrops{table}, kConfirmPatience);
-      if (!exists) continue;
-      if (*exists) co_return;
-      throw Error(sqlstate::kUndefinedTable,
-                  "the table was dropped meanwhile, so erase the keys again if it is ever restored");
+      if (exists) co_return check_exists(*exists);
     }
-    std::ignore = co_await catalog.sync();  // That finds a way to a leader which this node cannot reach.
+    const Result<> synced =
+        co_await catalog.sync();  // That finds a way to a leader which this node cannot reach.
+    // A leader of 0.5.1 cannot tell of the drops that have begun, but only of those that have ended.
+    if (synced && !is_finalized()) co_return check_exists(find(catalog.state()->tables, table) != nullptr);
   }
   throw Error(sqlstate::kUnavailable, "the catalog has no majority");
 }
