@@ -65,7 +65,7 @@ def test_an_erasure_that_meets_a_drop_fails_or_is_restored(make_cluster: Callabl
         for node in silent:
             node.pause()
         dropping = pool.submit(ask, dropper, f"DROP TABLE {customers.table}, {stuck.table}")
-        time.sleep(1)
+        time.sleep(1 if has_old_leader else 6.5)   # A leader of this release collects them again after 5 s.
         error = ask(erasing, f"""CALL erase('{customers.table}', '{{"meter": "{meter(1)}"}}')""").error
         for node in silent:
             node.resume()

@@ -1,5 +1,6 @@
 #include "catalog/model/dropped_receipts.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace millrace::catalog {
@@ -7,6 +8,10 @@ namespace {
 
 // Before layout 8 a drop pushed out the entry of the oldest, and a logged drop must do what it did then.
 constexpr size_t kDroppedTablesMax = 1000;
+// An entry without receipts tells a restore that it was not 0.5.0, which kept none, that dropped the table.
+constexpr ptrdiff_t kEmptyEntriesMax = 100;
+
+bool is_empty(const TableReceipts& receipts) { return receipts.is_complete && receipts.by_partition.empty(); }
 
 }  // namespace
 
@@ -21,8 +26,13 @@ TableReceipts fitted(TableReceipts receipts, size_t& room) {
 }
 
 void keep_receipts(State& state, TableReceipts receipts) {
-  if (receipts.is_complete && receipts.by_partition.empty()) return;
   auto& all = state.dropped_receipts;
+  if (is_empty(receipts)) {
+    if (state.layout < 8) return;
+    const auto has_none = [](const auto& kept) { return is_empty(*kept); };
+    if (std::ranges::count_if(all, has_none) >= kEmptyEntriesMax)
+      all.erase(std::ranges::find_if(all, has_none));
+  }
   if (state.layout < 8 && all.size() == kDroppedTablesMax) all.erase(all.begin());
   all.push_back(std::make_shared<const TableReceipts>(std::move(receipts)));
   for (size_t room = kDroppedReceiptsMax; auto& kept : std::views::reverse(all))
