@@ -25,5 +25,14 @@ TEST(DroppedReceipts, NoTableIsForgotten) {
   EXPECT_EQ(state.dropped_receipts.front()->table, 1);
 }
 
+TEST(DroppedReceipts, TheLatestDropsWithoutAnyAreRemembered) {
+  State state{.layout = 8};
+  keep_receipts(state, {.table = 1, .is_complete = false});
+  for (partition::TableId table = 2; table <= 300; ++table) keep_receipts(state, {.table = table});
+  ASSERT_EQ(state.dropped_receipts.size(), 101);
+  EXPECT_EQ(state.dropped_receipts[0]->table, 1);
+  EXPECT_EQ(state.dropped_receipts[1]->table, 201);
+}
+
 }  // namespace
 }  // namespace millrace::catalog
