@@ -124,23 +124,16 @@ TEST_F(Changed, ByANewMeaningWithoutAnyLoggedRows) {
   EXPECT_THAT(ends(add({"district"}), {2}, Copy::kSaved, kUnlogged), ElementsAre(90, 100));
 }
 
-TEST_F(Changed, ASourcesWindowsWaitOnlyForTheErasuresFromBeforeTheyWereOffered) {
+TEST_F(Changed, ASourceHasHadAnErasureFollowedOnceEveryRollupOnItHasSavedThat) {
   const SharedView by_key = add({"meter"});
   const SharedView total = add({}, by_key);
-  marks_.rollups.follow({{.view = total->def->id, .saved_in = 7, .needs_records = false}}, kBeginningOfTime);
-  const auto erase = [&](uint32_t number) { note(log_.erased_windows, number, {{at(0), at(90)}, at(100)}); };
-  const auto save = [&](uint32_t number) { marks_.rollups.note_saved(7, {number, at(100)}, at(0)); };
+  log_.done = 3;
   const SourceHold needs(state_, by_key->def->id);
-  ErasureHold hold;
-  EXPECT_EQ(hold.release(at(10), needs, marks_), at(10));
-  erase(1);
-  EXPECT_EQ(hold.release(at(20), needs, marks_), at(10));
-  erase(2);
-  EXPECT_EQ(hold.release(at(30), needs, marks_), at(10));
-  save(1);
-  EXPECT_EQ(hold.release(at(30), needs, marks_), at(20));
-  save(2);
-  EXPECT_EQ(hold.release(at(40), needs, marks_), at(40));
+  EXPECT_EQ(needs.restated(marks_), 0) << "the clock has yet to hear of the total";
+  marks_.rollups.follow({{.view = total->def->id, .saved_in = 7, .needs_records = false}}, kBeginningOfTime);
+  marks_.rollups.note_saved(7, {2, at(100)}, at(0));
+  EXPECT_EQ(needs.restated(marks_), 2);
+  EXPECT_EQ(SourceHold(state_, total->def->id).restated(marks_), 3);
 }
 
 TEST_F(Changed, SubscribersReadATotalAgainIfItsSourceExpiredBeforeItSavedAnErasure) {
