@@ -27,41 +27,24 @@ Load readings(std::string_view kind, const Size& size) {
                                  .hot_keys = kind == "mixed",
                                  .begin = start - 30 * kSecond,
                                  .end = start + size.seconds * kSecond});
-  const std::vector types = {kBigint,  kTimestamp, kInteger, kInteger,
-                             kInteger, kInteger,   kText,    Type{TypeId::kNumeric, 9, 3},
-                             kDouble,  kText};
-  Load load;
-  for (size_t column = 0; column < types.size(); ++column)
-    load.schema.push_back({std::string(grid::kColumnNames[column]), types[column]});
+  Load load{reading_schema()};
   for (const grid::Query& query : kind == "grid"   ? grid::grid_queries(size.views)
                                   : kind == "hard" ? grid::hard_queries(size.views, workload)
                                                    : grid::mixed_queries(size.views, workload))
     load.views.push_back(grid::select_sql(query, "t", {}));
 
-  const auto add = [](BatchBuilder& batch, const grid::Record& record) {
-    for (size_t column = 0; column < record.size(); ++column) {
-      ColumnBuilder& to = batch[column];
-      const int64_t value = record[column];
-      value == grid::kNull       ? to.add_null()
-      : column == grid::kTariff  ? to.add_string(grid::kTariffs[value])
-      : column == grid::kStatus  ? to.add_string(grid::kStatuses[value])
-      : column == grid::kVoltage ? to.add(static_cast<double>(value) / 10)
-      : to.type() == kInteger    ? to.add(static_cast<int32_t>(value))
-                                 : to.add(value);
-    }
-  };
   std::vector<grid::FeedQueue> feeds;
   while (std::ssize(feeds) < workload.options().feeds) feeds.emplace_back(workload, feeds.size(), kTick);
-  for (BatchBuilder second(types); !feeds[0].done();) {
+  for (std::vector<grid::Record> second; !feeds[0].done();) {
     std::vector<grid::Delivery> sent;
     for (grid::FeedQueue& feed : feeds) feed.take_tick(sent);
     if (feeds[0].position() <= start) continue;
     std::erase_if(sent, [](const grid::Delivery& one) { return one.resent || one.id.meter % kLeaders != 0; });
     for (const grid::Record& record : workload.records(sent)) {
-      if (std::abs(record[grid::kTs] - start) < grid::kHour) add(second, record);
+      if (std::abs(record[grid::kTs] - start) < grid::kHour) second.push_back(record);
     }
     if (feeds[0].position() % kSecond == 0)
-      load.arrivals.push_back(std::exchange(second, BatchBuilder(types)).view());
+      load.arrivals.push_back(batch_of(std::exchange(second, {})));
   }
   return load;
 }
@@ -256,6 +239,35 @@ const std::map<std::string, std::function<Load(Size)>, std::less<>> kLoads = {
 };
 
 }  // namespace
+
+Schema reading_schema() {
+  const std::array types = {kBigint,  kTimestamp, kInteger, kInteger,
+                            kInteger, kInteger,   kText,    Type{TypeId::kNumeric, 9, 3},
+                            kDouble,  kText};
+  Schema schema;
+  for (size_t column = 0; column < types.size(); ++column)
+    schema.push_back({std::string(grid::kColumnNames[column]), types[column]});
+  return schema;
+}
+
+Batch batch_of(std::span<const grid::Record> readings) {
+  std::vector<Type> types;
+  for (const Field& field : reading_schema()) types.push_back(field.type);
+  BatchBuilder batch(types);
+  for (const grid::Record& record : readings) {
+    for (size_t column = 0; column < record.size(); ++column) {
+      ColumnBuilder& to = batch[column];
+      const int64_t value = record[column];
+      value == grid::kNull       ? to.add_null()
+      : column == grid::kTariff  ? to.add_string(grid::kTariffs[value])
+      : column == grid::kStatus  ? to.add_string(grid::kStatuses[value])
+      : column == grid::kVoltage ? to.add(static_cast<double>(value) / 10)
+      : to.type() == kInteger    ? to.add(static_cast<int32_t>(value))
+                                 : to.add(value);
+    }
+  }
+  return batch.view();
+}
 
 std::vector<std::string> load_names() {
   const auto names = std::views::keys(kLoads);

@@ -3,6 +3,7 @@
 
 #include "base/time.h"
 #include "column/column.h"
+#include "grid/workload/record.h"
 
 namespace millrace::bench {
 
@@ -23,6 +24,10 @@ struct Load {
   std::vector<Batch> arrivals;  // For each second from kStart.
   int seconds_per_refresh = 10;
 };
+
+// Of the benchmark's own table.
+Schema reading_schema();
+Batch batch_of(std::span<const grid::Record> readings);
 
 std::vector<std::string> load_names();
 Load make_load(std::string_view name, const Size& size);

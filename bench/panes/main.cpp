@@ -1,11 +1,9 @@
 // Times what a leader does for views, from decoded records to packed panes, on one thread.
 //
 //   pane_bench [rate=250000] [seconds=30] [views=600] [seed=1] [scan=5] [LOAD...]
-#include "loads.h"
-#include "query/bind/binder.h"
+#include "planning.h"
 #include "runtime/cpu_meter.h"
 #include "window/scan/scan.h"
-#include "window/sharing/layout_planner.h"
 #include "window/source/pass.h"
 
 namespace millrace::bench {
@@ -13,50 +11,8 @@ namespace {
 
 using namespace window;
 
-constexpr size_t kBatchRows = 4096;
 constexpr int kUntimedSeconds = 10;
-constexpr uint32_t kEventTime = 1;
 constexpr uint32_t kShards = 2;
-
-class Arrivals final : public lsm::Cursor {
- public:
-  Arrivals(const Batch& records, const lsm::ScanSpec& spec, TimeRange extent)
-      : records_{.rows = records.rows}, extent_(extent) {
-    for (const uint32_t column : spec.columns) records_.columns.push_back(records.columns[column]);
-  }
-
-  TimeRange extent() const override { return extent_; }
-  std::optional<Batch> next() override {
-    if (next_ == records_.rows) return {};
-    const size_t first = std::exchange(next_, std::min(next_ + kBatchRows, records_.rows));
-    return records_.slice(first, next_);
-  }
-
- private:
-  Batch records_;
-  TimeRange extent_;
-  size_t next_ = 0;
-};
-
-std::vector<SharedPaneSet> sets_for(const Load& load) {
-  const partition::TableDef table{
-      .id = 1, .name = "t", .schema = load.schema, .key = {0, 1}, .hash_key = {0}, .event_time = kEventTime};
-  const auto catalog = std::make_shared<catalog::State>();
-  catalog::put(catalog->tables, table);
-  const std::vector<query::VirtualTable> no_tables;
-  std::map<ViewId, SharedView> views;
-  for (const std::string& sql : load.views) {
-    query::Binder binder{{.catalog = catalog, .virtual_tables = &no_tables}};
-    catalog::ViewDef def = query::bind_view(binder, query::Statement::parse(sql)[0].tree(), {}, {});
-    def.id = 2 + views.size();
-    views[ViewId{def.id}] = compile(std::make_shared<catalog::ViewDef>(def), table);
-  }
-  std::vector<SharedPaneSet> sets;
-  const window::Layout empty;
-  for (const auto& [id, set] : LayoutPlanner(empty).revise({views}))
-    sets.push_back(std::make_shared<PaneSet>(from_bytes<PaneSetDef>(set.def)));
-  return sets;
-}
 
 // A node does other work between two scans, so nothing stays in a core's own caches.
 void evict_caches() {
@@ -97,7 +53,8 @@ void scan(const std::vector<std::shared_ptr<Filler>>& fillers, std::span<const B
 
 void run(std::string_view name, const Size& size) {
   const Load load = make_load(name, size);
-  const std::vector<SharedPaneSet> sets = sets_for(load);
+  std::vector<SharedPaneSet> sets;
+  for (const PlannedSet& planned : sets_for(load)) sets.push_back(planned.set);
   std::vector<SharedCompiledPaneSet> compiled;
   compiled.reserve(sets.size());
   for (const SharedPaneSet& set : sets) compiled.push_back(std::make_shared<CompiledPaneSet>(set->def));
