@@ -43,8 +43,7 @@ Load readings(std::string_view kind, const Size& size) {
     for (const grid::Record& record : workload.records(sent)) {
       if (std::abs(record[grid::kTs] - start) < grid::kHour) second.push_back(record);
     }
-    if (feeds[0].position() % kSecond == 0)
-      load.arrivals.push_back(batch_of(std::exchange(second, {})));
+    if (feeds[0].position() % kSecond == 0) load.arrivals.push_back(batch_of(std::exchange(second, {})));
   }
   return load;
 }

@@ -2,10 +2,10 @@
 //
 //   merger_bench [meters=200000000] [share=32] [views=1200] [seconds=400] [parts=4] [seed=1] [top=0] [WORDS]
 //
-// The merger gets the readings of one substation in `share`, with all their groups. So fine groups are as many
-// and as full as on one of `share` shards, and so are the values of DISTINCT. Coarse groups are all there.
-// Its panes come in `parts`, as from that many gatherers. With WORDS, only the views whose SQL has them count.
-// The last minute is timed. `top` lists the largest sets.
+// The merger gets the readings of one substation in `share`, with all their groups. So fine groups are as
+// many and as full as on one of `share` shards, and so are the values of DISTINCT. Coarse groups are all
+// there. Its panes come in `parts`, as from that many gatherers. With WORDS, only the views whose SQL has
+// them count. The last minute is timed. `top` lists the largest sets.
 #include <future>
 
 #include "grid/workload/query.h"
@@ -66,12 +66,15 @@ class Merged {
   const PaneSet& set() const { return *planned_.set; }
   const std::string& first_sql() const { return planned_.first_sql; }
   std::shared_ptr<Filler> new_filler() const {
-    return std::make_shared<Filler>(compiled_, TimeRange(), cuts_for(set(), {}, {{kStart - 20min, kStart + 3h}}));
+    return std::make_shared<Filler>(compiled_, TimeRange(),
+                                    cuts_for(set(), {}, {{kStart - 20min, kStart + 3h}}));
   }
 
   std::string kind() const {
     if (std::ranges::any_of(set().def.states, &expr::State::distinct)) return "distinct";
-    const auto is_fine = [](const expr::Expr& key) { return key.is_column() && key.index <= grid::kSubstation; };
+    const auto is_fine = [](const expr::Expr& key) {
+      return key.is_column() && key.index <= grid::kSubstation;
+    };
     return std::ranges::any_of(set().def.keys, is_fine) ? "fine" : "coarse";
   }
 
@@ -85,7 +88,8 @@ class Merged {
     }
     {
       const Stopwatch watch(figures["ns merging"]);
-      panes_.apply({.kind = Edit::Kind::kRefresh, .sealed = {kStart, before}, .added = std::move(parts)}, 0, true);
+      panes_.apply({.kind = Edit::Kind::kRefresh, .sealed = {kStart, before}, .added = std::move(parts)}, 0,
+                   true);
     }
     if (seal > before) seal_through(seal);
     for (Track& track : std::views::values(tracks_)) publish(track, before, now);
@@ -112,8 +116,10 @@ class Merged {
       figures["MB assemblers"] += (track.finals.memory_bytes() + track.revisions.memory_bytes()) / 1e6;
     }
     figures["MB"] = panes.memory_bytes / 1e6 + figures["MB sums"] + figures["MB assemblers"];
-    for (const PackedPane& pane : holding.copy_without({}).panes) figures["MB on a follower"] += pane.memory_bytes() / 1e6;
-    for (const PackedPane& pane : panes.packed(panes.within(holding.sealed))) figures["cells held"] += pane.cell_count;
+    for (const PackedPane& pane : holding.copy_without({}).panes)
+      figures["MB on a follower"] += pane.memory_bytes() / 1e6;
+    for (const PackedPane& pane : panes.packed(panes.within(holding.sealed)))
+      figures["cells held"] += pane.cell_count;
     figures["sets"] = 1;
   }
 
@@ -151,7 +157,8 @@ class Merged {
       slider.move_to(panes, window);
     }
     const Stopwatch watch(figures[is_final ? "ns results of finals" : "ns results"]);
-    for (auto& result : (is_final ? track.finals : track.revisions).assemble(panes, slider, window, status, track.views)) {
+    for (auto& result :
+         (is_final ? track.finals : track.revisions).assemble(panes, slider, window, status, track.views)) {
       figures["rows"] += result->rows.rows;
       const SharedWindowVersion version = encoded(std::move(*result), {}, SIZE_MAX);
       if (is_final) figures["digest of finals"] += checksum(version->pieces[0].result.view()) % 1000;
@@ -170,7 +177,9 @@ class Part {
  public:
   explicit Part(const grid::Workload& workload) : workload_(&workload) {}
 
-  void add_meter(int64_t meter) { meters_[meter * kReportSeconds / workload_->fleet().meters()].push_back(meter); }
+  void add_meter(int64_t meter) {
+    meters_[meter * kReportSeconds / workload_->fleet().meters()].push_back(meter);
+  }
 
   // By set, of the readings that arrive in the pull that ends at this second.
   std::vector<std::vector<PackedPane>> pull(const std::list<Merged>& sets, int64_t second) {
@@ -183,7 +192,8 @@ class Part {
     {
       const auto [first, last] = std::ranges::minmax(batch.columns[kEventTime].as<int64_t>());
       Scan scan(fillers, {}, kEventTime, true, kScanBytesMax);
-      scan.read(std::make_unique<Arrivals>(batch, scan.spec(), TimeRange{timestamp(first), timestamp(last + 1)}));
+      scan.read(
+          std::make_unique<Arrivals>(batch, scan.spec(), TimeRange{timestamp(first), timestamp(last + 1)}));
       while (scan.step(size_t{24} << 20)) continue;
     }
     std::vector<std::vector<PackedPane>> panes;
@@ -230,18 +240,24 @@ void report(std::list<Merged>& sets, double records, int64_t top) {
     for (Figures& figures : std::views::values(kinds)) fmt::print("{:12.2f}", figure_of(figures));
   };
   for (const std::string& name : std::views::keys(auto(kinds["all"]))) {
-    const bool is_total = name.starts_with("MB") || name == "sets" || name == "cells held" || name.starts_with("digest");
-    print(is_total ? name : name + " a record", [&](Figures& of) { return of[name] / (is_total ? 1 : records); });
+    const bool is_total =
+        name.starts_with("MB") || name == "sets" || name == "cells held" || name.starts_with("digest");
+    print(is_total ? name : name + " a record",
+          [&](Figures& of) { return of[name] / (is_total ? 1 : records); });
   }
   print("bytes a sealed cell", [](Figures& of) { return 1e6 * of["MB sealed"] / of["cells held"]; });
-  print("ns merging a cell", [](Figures& of) { return (of["ns merging"] + of["ns sealing"]) / of["cells in"]; });
-  print("ns sliding a row", [](Figures& of) { return (of["ns sliding"] + of["ns sliding to finals"]) / of["rows"]; });
-  print("ns results a row", [](Figures& of) { return (of["ns results"] + of["ns results of finals"]) / of["rows"]; });
+  print("ns merging a cell",
+        [](Figures& of) { return (of["ns merging"] + of["ns sealing"]) / of["cells in"]; });
+  print("ns sliding a row",
+        [](Figures& of) { return (of["ns sliding"] + of["ns sliding to finals"]) / of["rows"]; });
+  print("ns results a row",
+        [](Figures& of) { return (of["ns results"] + of["ns results of finals"]) / of["rows"]; });
   fmt::print("\n");
   sets.sort([](Merged& a, Merged& b) { return a.figures["MB"] > b.figures["MB"]; });
   for (Merged& set : sets | std::views::take(top))
     fmt::print("{:.0f} MB, {:.0f} when full: {}\n", set.figures["MB"],
-               set.figures["MB"] + set.figures["MB sealed when full"] - set.figures["MB sealed"], set.first_sql());
+               set.figures["MB"] + set.figures["MB sealed when full"] - set.figures["MB sealed"],
+               set.first_sql());
 }
 
 void run(Options options, const std::string& words) {
@@ -252,7 +268,8 @@ void run(Options options, const std::string& words) {
                                  .end = micros(kStart) + seconds * kSecond});
   Load load{reading_schema()};
   for (const grid::Query& query : grid::mixed_queries(static_cast<int>(options["views"]), workload)) {
-    if (std::string sql = grid::select_sql(query, "t", {}); sql.contains(words)) load.views.push_back(std::move(sql));
+    if (std::string sql = grid::select_sql(query, "t", {}); sql.contains(words))
+      load.views.push_back(std::move(sql));
   }
   std::list<Merged> sets;
   for (PlannedSet& planned : sets_for(load)) sets.emplace_back(std::move(planned));
@@ -267,7 +284,8 @@ void run(Options options, const std::string& words) {
     for (Part& part : parts) pulls.push_back(std::async([&] { return part.pull(sets, second); }));
     std::vector<std::vector<PackedPane>> panes(sets.size());
     for (auto& pull : pulls) {
-      for (size_t i = 0; std::vector<PackedPane>& some : pull.get()) std::ranges::move(some, std::back_inserter(panes[i++]));
+      for (size_t i = 0; std::vector<PackedPane>& some : pull.get())
+        std::ranges::move(some, std::back_inserter(panes[i++]));
     }
     for (size_t i = 0; Merged& set : sets) set.take(std::move(panes[i++]), kStart + second * 1s);
     if (second != (seconds - 60) / kSecondsPerPull * kSecondsPerPull) continue;
@@ -283,8 +301,13 @@ void run(Options options, const std::string& words) {
 }  // namespace millrace::bench
 
 int main(int count, char** arguments) try {
-  millrace::bench::Options options = {{"meters", 200'000'000}, {"share", 32}, {"views", 1200}, {"seconds", 400},
-                                      {"parts", 4},            {"seed", 1},   {"top", 0}};
+  millrace::bench::Options options = {{"meters", 200'000'000},
+                                      {"share", 32},
+                                      {"views", 1200},
+                                      {"seconds", 400},
+                                      {"parts", 4},
+                                      {"seed", 1},
+                                      {"top", 0}};
   std::string words;
   for (const std::string word : std::span(arguments, count).subspan(1)) {
     const size_t equals = word.find('=');

@@ -1,6 +1,7 @@
 #include "column/column.h"
 
 #include "base/simd.h"
+#include "column/batch_encoding.h"
 #include "column/builder.h"
 #include "column/encoding.h"
 #include "column/prefetch.h"
@@ -68,9 +69,9 @@ Bytes gather(const Bytes& values, RowSpan rows) {
   return out.share();
 }
 
-void encode_typed(const Column& column, Buffer& out) {
+void encode_typed(const Column& column, Effort effort, Buffer& out) {
   millrace::encode(out, column.type);
-  encode_values(column, Effort::kQuick, out);
+  encode_values(column, effort, out);
 }
 
 Column decode_typed(size_t rows, Reader& in) {
@@ -113,7 +114,7 @@ size_t Column::memory_bytes() const {
 
 void Column::encode(Buffer& out) const {
   out.put(static_cast<uint32_t>(size()));
-  encode_typed(*this, out);
+  encode_typed(*this, Effort::kQuick, out);
 }
 
 Column Column::decode(Reader& in) {
@@ -142,12 +143,15 @@ size_t Batch::memory_bytes() const {
   return bytes;
 }
 
-void Batch::encode(Buffer& out) const {
+void Batch::encode(Buffer& out) const { encode_batch(*this, Effort::kQuick, out); }
+
+void encode_batch(const Batch& batch, Effort effort, Buffer& out) {
+  const auto& [columns, rows] = batch;
   const size_t likely_bytes = rows * columns.size() * 4;
   if (out.size() < likely_bytes) out.reserve(out.size() + likely_bytes);
   out.put(static_cast<uint32_t>(rows));
   out.put(static_cast<uint16_t>(columns.size()));
-  for (const Column& column : columns) encode_typed(column, out);
+  for (const Column& column : columns) encode_typed(column, effort, out);
 }
 
 std::vector<Type> types_of(const Batch& batch) {

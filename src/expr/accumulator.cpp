@@ -32,7 +32,11 @@ void Cells::flag_changes(const Cells& /*from*/, const Mapping& /*mapping*/, uint
 }
 
 std::unique_ptr<Cells> make_cells(const State& state) {
-  if (state.distinct) return make_distinct(state);
+  if (state.distinct) {
+    const Type type = state.inputs[0].type;
+    const bool is_integer = type.layout() == Layout::kInt32 || type.layout() == Layout::kInt64;
+    return is_integer ? make_distinct_integers(state) : make_distinct(state);
+  }
   if (is_runners_up(state)) return make_runners_up(state);
   switch (state.kind) {
     using enum State::Kind;
@@ -73,7 +77,9 @@ Accumulator::Accumulator(const State& state)
           std::make_shared<Plan>(state, Projection(state.inputs), std::optional<Evaluator>(state.filter))) {}
 Accumulator::Accumulator(std::shared_ptr<const Plan> plan)
     : plan_(std::move(plan)), cells_(make_cells(state())) {}
-Accumulator::Accumulator(const Accumulator& other) : Accumulator(other.plan_) {
+Accumulator::Accumulator(const Accumulator& other) : plan_(other.plan_), cells_(other.cells_->copy()) {
+  if (cells_) return;
+  clear();
   if (other.size() > 0) merge(other);
 }
 Accumulator::Accumulator(Accumulator&&) noexcept = default;
@@ -88,6 +94,18 @@ const State& Accumulator::state() const { return plan_->state; }
 size_t Accumulator::size() const { return cells_->size(); }
 size_t Accumulator::memory_bytes() const { return cells_->memory_bytes(); }
 void Accumulator::clear() { cells_ = make_cells(state()); }
+
+void Accumulator::settle() { cells_->settle(); }
+
+void Accumulator::forget(RowSpan groups) {
+  if (cells_->forget(groups)) return;
+  Rows kept;
+  std::ranges::set_difference(all_rows(size()), groups, std::back_inserter(kept));
+  Accumulator rest(plan_);
+  rest.grow(size());
+  if (!kept.empty()) rest.merge(*this, kept, kept);
+  *this = std::move(rest);
+}
 
 void Accumulator::grow(size_t groups) {
   if (groups > size()) cells_->grow(groups);
@@ -169,15 +187,21 @@ Accumulator Accumulator::take(RowSpan groups) const {
 }
 
 Column Accumulator::finish(Selection groups) const {
-  return groups ? take(*groups).finish() : cells_->finish();
+  if (!groups) return cells_->finish();
+  // Counting all the values is less work than copying some.
+  if (state().distinct && state().kind == State::Kind::kCount) return cells_->finish().take(*groups);
+  return take(*groups).finish();
 }
 
 void Accumulator::save(Buffer& out) const { cells_->save(out); }
 
-void Accumulator::load(Reader& in) {
-  auto loaded = make_cells(state());
-  loaded->load(in);
-  cells_ = std::move(loaded);
+void Accumulator::load(Reader& in, Selection groups) {
+  Accumulator loaded(plan_);
+  if (!groups || !loaded.cells_->load_some(in, *groups)) {
+    loaded.cells_->load(in);
+    if (groups) loaded = loaded.take(*groups);
+  }
+  cells_ = std::move(loaded.cells_);
 }
 
 }  // namespace millrace::expr

@@ -26,6 +26,10 @@ class Accumulator {
   void grow(size_t groups);
   // Drops every group.
   void clear();
+  // Leaves these groups without rows. They are in order.
+  void forget(RowSpan groups);
+  // Says that no more merges will come for a while. A state that lets them wait may then take less memory.
+  void settle();
 
   // Evaluates the state's filter and inputs, and adds the i-th selected row to groups[i]. If that throws,
   // nothing has changed.
@@ -61,9 +65,10 @@ class Accumulator {
   Column finish(Selection groups = {}) const;
   size_t memory_bytes() const;
 
-  // The groups alone, without the State. load() replaces all groups, and checks what it reads.
+  // The groups alone, without the State. load() replaces all groups by the selected ones, and checks what it
+  // reads.
   void save(Buffer& out) const;
-  void load(Reader& in);
+  void load(Reader& in, Selection groups = {});
 
  private:
   struct Plan;

@@ -59,6 +59,13 @@ class Cells {
   virtual void save(Buffer& out) const = 0;
   // Only on cells that are empty.
   virtual void load(Reader& in) = 0;
+  virtual void settle() {}
+
+  // Some cells have a better way to do these than by merging into new ones. The others say so by null or
+  // false, and do nothing.
+  virtual std::unique_ptr<Cells> copy() const { return nullptr; }
+  virtual bool forget(RowSpan /*groups*/) { return false; }
+  virtual bool load_some(Reader& /*in*/, RowSpan /*groups*/) { return false; }
 };
 
 std::unique_ptr<Cells> make_cells(const State& state);
@@ -74,6 +81,7 @@ std::unique_ptr<Cells> make_champions(const State& state);
 std::unique_ptr<Cells> make_distinct_sketches();
 std::unique_ptr<Cells> make_quantile_sketches();
 std::unique_ptr<Cells> make_distinct(const State& state);
+std::unique_ptr<Cells> make_distinct_integers(const State& state);
 std::unique_ptr<Cells> make_percentiles(const State& state);
 std::unique_ptr<Cells> make_strings(const State& state);
 
@@ -117,10 +125,13 @@ template <class T>
 void load_integers(Reader& in, std::vector<T>& values) {
   for (size_t word = 0; word < kWordsIn<T>; ++word) {
     const Column column = Column::decode(in);
-    if (word == 0) values.assign(column.size(), 0);
-    check_saved(column.type == kBigint && column.size() == values.size());
+    check_saved(column.type == kBigint && (word == 0 || column.size() == values.size()));
     const auto words = column.as<uint64_t>();
-    for (size_t i = 0; i < words.size(); ++i) values[i] |= static_cast<T>(words[i]) << (64 * word);
+    if (word == 0) {
+      values.assign(words.begin(), words.end());
+    } else {
+      for (size_t i = 0; i < words.size(); ++i) values[i] |= static_cast<T>(words[i]) << (64 * word);
+    }
   }
 }
 

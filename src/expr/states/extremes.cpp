@@ -23,22 +23,23 @@ class Extremes final : public Cells {
   size_t memory_bytes() const override { return keys_.capacity() * sizeof(Key) + saw_none_.capacity(); }
 
   void save(Buffer& out) const override { finish().encode(out); }
-  void load(Reader& in) override {
-    const Column saved = Column::decode(in);
-    check_saved(saved.type == type_);
-    grow(saved.size());
-    if (size() > 0) update({{saved}, size()}, all_rows(size()));
+  void load(Reader& in) override { take_saved(Column::decode(in)); }
+  bool load_some(Reader& in, RowSpan groups) override {
+    take_saved(Column::decode(in).take(groups));
+    return true;
+  }
+
+  bool forget(RowSpan groups) override {
+    for (const uint32_t group : groups) {
+      keys_[group] = kNone;
+      if (!saw_none_.empty()) saw_none_[group] = 0;
+    }
+    return true;
   }
 
   void update(const Batch& inputs, RowSpan groups) override {
     const Column& column = inputs.columns[0];
-    const Slot* const values = column.as<Slot>().data();
-    const Bytes offered = with_null_test(null_flags(column), [&](auto is_null) {
-      return generate<Key>(groups.size(), [=, inversion = inversion_](size_t row) {
-        const Key key = to_key(values[row]) ^ inversion;
-        return is_null(row) ? Key{kNone} : key;
-      });
-    });
+    const Bytes offered = keys_of(column);
     const auto offers = offered.as<Key>();
     Key* const keys = keys_.data();
     for (size_t row = 0; row < offers.size(); ++row)
@@ -108,6 +109,23 @@ class Extremes final : public Cells {
   static Slot from_key(Key key) {
     if constexpr (std::is_same_v<Slot, double>) return std::bit_cast<double>(ordered_bits(key));
     return static_cast<Slot>(key);
+  }
+
+  Bytes keys_of(const Column& column) const {
+    return with_null_test(null_flags(column), [&](auto is_null) {
+      return generate<Key>(column.size(),
+                           [=, values = column.as<Slot>().data(), inversion = inversion_](size_t row) {
+                             const Key key = to_key(values[row]) ^ inversion;
+                             return is_null(row) ? Key{kNone} : key;
+                           });
+    });
+  }
+
+  void take_saved(const Column& saved) {
+    check_saved(saved.type == type_);
+    const Bytes keys = keys_of(saved);
+    keys_.assign(keys.as<Key>().begin(), keys.as<Key>().end());
+    if (has_value_like_none(saved)) note_values_like_none(saved, all_rows(size()));
   }
 
   bool has_value(size_t group) const {

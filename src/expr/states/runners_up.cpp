@@ -102,18 +102,10 @@ class RunnersUp final : public Cells {
     Column{kBigint, generate<int64_t>(size() * kPlaces, count)}.encode(out);
   }
 
-  void load(Reader& in) override {
-    const Column saved = Column::decode(in);
-    const Column counts = Column::decode(in);
-    check_saved(saved.type == type_ && counts.type == kBigint && saved.size() == counts.size() &&
-                saved.size() % kPlaces == 0);
-    const auto slots = saved.as<Slot>();
-    grow(slots.size() / kPlaces);
-    for (size_t i = 0; const int64_t count : counts.as<int64_t>()) {
-      cells_[i / kPlaces].keys[i % kPlaces] = saved.is_null(i) ? kWorst : to_key(slots[i]);
-      cells_[i / kPlaces].counts[i % kPlaces] = count;
-      ++i;
-    }
+  void load(Reader& in) override { load_selected(in, {}); }
+  bool load_some(Reader& in, RowSpan groups) override {
+    load_selected(in, groups);
+    return true;
   }
 
   void update(const Batch& inputs, RowSpan groups) override {
@@ -161,6 +153,21 @@ class RunnersUp final : public Cells {
   }
 
  private:
+  void load_selected(Reader& in, Selection groups) {
+    const Column saved = Column::decode(in);
+    const Column counts = Column::decode(in);
+    check_saved(saved.type == type_ && counts.type == kBigint && saved.size() == counts.size() &&
+                saved.size() % kPlaces == 0);
+    const auto slots = saved.as<Slot>();
+    grow(groups ? groups->size() : slots.size() / kPlaces);
+    for (size_t cell = 0; cell < size(); ++cell) {
+      for (size_t place = 0, i = (groups ? (*groups)[cell] : cell) * kPlaces; place < kPlaces; ++place, ++i) {
+        cells_[cell].keys[place] = saved.is_null(i) ? kWorst : to_key(slots[i]);
+        cells_[cell].counts[place] = counts.as<int64_t>()[i];
+      }
+    }
+  }
+
   int64_t to_key(Slot value) const {
     if constexpr (std::is_same_v<Slot, double>) return ordered_bits(value) ^ inversion_;
     return static_cast<int64_t>(value) ^ inversion_;

@@ -43,7 +43,7 @@ Task<std::optional<GetLayout::Answer>> LayoutKeeper::answer(GetLayout request) {
   if (const uint32_t next_id = context_.catalog.state()->next_id;
       next_id >= layout_.next_id && planning_.size() == 0) {
     changed_.merge(context_.views.take_changes(table_, known_));
-    if (changed_.empty() && too_long_.empty()) {
+    if (changed_.empty()) {
       layout_.next_id = next_id;
     } else {
       planning_.spawn(plan());
@@ -62,14 +62,12 @@ Task<> LayoutKeeper::plan() {
                  std::max<Duration>(planned_at_ + kPlanningPause - context_.runtime.now(), 0s));
   const uint32_t next_id = context_.catalog.state()->next_id;
   changed_.merge(context_.views.take_changes(table_, known_));
-  LayoutPlanner::Changes changes{.too_long = std::exchange(too_long_, {}),
-                                 .expects_removals = expects_removals(*context_.catalog.state(), table_)};
+  LayoutPlanner::Changes changes{.expects_removals = expects_removals(*context_.catalog.state(), table_)};
   for (const ViewId id : std::exchange(changed_, {})) changes.views[id] = context_.views.find(id);
   layout_.revise(co_await offload(
       context_.runtime, Priority::kRevision,
       [planner = planner_, changes = std::move(changes)] { return planner->revise(changes); }));
   layout_.next_id = next_id;
-  layout_.with_lengths_apart = planner_->with_lengths_apart();
   planned_at_ = context_.runtime.now();
   if (logging_.size() == 0) logging_.spawn(log());
   planned_.notify();

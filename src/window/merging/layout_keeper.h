@@ -19,8 +19,6 @@ class LayoutKeeper {
                Layout adopted);
   void stop();
 
-  // For a set whose long windows would make its short ones' groups take too much memory.
-  void part_lengths(PaneSetId set) { too_long_.insert(set); }
   // Nothing if it has stopped.
   Task<std::optional<GetLayout::Answer>> answer(GetLayout request);
 
@@ -37,7 +35,6 @@ class LayoutKeeper {
   std::shared_ptr<LayoutPlanner> planner_;
   CompiledViews::Known known_;
   std::set<ViewId> changed_;
-  std::set<PaneSetId> too_long_;
   bool is_stopped_ = false;
   Instant planned_at_;
   Signal planned_;

@@ -68,13 +68,8 @@ bool PaneSnapshot::needs_aligning(TimeRange window) const {
 
 PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had) const {
   PaneCopy copy{{{copied_from, sealed.end}, changes, thinned_before}};
-  std::vector<SharedPane> lacking;
-  for (const SharedPane& pane : panes->within(copy.state.range)) {
-    copy.ids.push_back(pane->id);
-    if (!std::ranges::binary_search(had, pane->id)) lacking.push_back(pane);
-  }
-  std::ranges::sort(copy.ids);
-  copy.panes = panes->packed(lacking);
+  copy.ids = ids_of(panes->within(copy.state.range));
+  copy.panes = panes->packed(panes->within(copy.state.range), had);
   return copy;
 }
 
@@ -95,7 +90,7 @@ bool MergedPanes::is_worth_thinning(Timestamp edge, size_t spare_bytes) const {
   size_t cells = 0;
   size_t bytes = 0;
   for (const SharedPane& pane : holding_.panes->within({.end = edge})) {
-    cells += pane->groups.size();
+    cells += pane->cell_count();
     bytes += pane->memory_bytes;
   }
   return bytes >= std::max(spare_bytes, kThinnedBytesMin) &&
@@ -106,7 +101,7 @@ void MergedPanes::thin_before(Timestamp edge) {
   store_.thin_before(edge);
   cells_left_by_thinning_ = 0;
   const SharedPanes left = store_.snapshot();
-  for (const SharedPane& pane : left->within({.end = edge})) cells_left_by_thinning_ += pane->groups.size();
+  for (const SharedPane& pane : left->within({.end = edge})) cells_left_by_thinning_ += pane->cell_count();
 }
 
 // A small delta is not joined with a large pane, so neither this nor a follower's copy grows with the groups.
@@ -186,6 +181,7 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
       edit.kind == kSeal && set_->can_be_thinned() && is_worth_thinning(edge, spare_bytes);
   const bool thins = wants_thinning && edit.may_thin;
   if (thins) thin_before(edge);
+  store_.pack({.end = sealed.end});
   if (may_renumber || edit.kind == kStart) store_.collect_garbage();
 
   if (edit.kind != kRefresh) static_cast<SealedStatus&>(holding_) = std::move(edit.status);

@@ -456,9 +456,6 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   if (panes.keys.rows > kShardGroupsMax ||
       (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4))
     listener_.on_short_of_memory();
-  if (kind == Edit::Kind::kSeal) foretell_size(set, sealed_through);
-  // The merger before may have gone before it could plan by what it had found.
-  if (kind == Edit::Kind::kStart) foretell_size(set, set.holding.sealed.begin);
   if (set.charge.is_excessive() && !panes.list.empty()) shed(set, kind);
 }
 
@@ -483,23 +480,6 @@ void ShardLeader::note_start(Set& set) {
                set.set->name(), names_of_views({&set.set->id, 1}));
   ++context_.runtime.metrics()["window_pane_sets_suspended_total"];
   listener_.on_short_of_memory();
-  listener_.on_too_long(set.set->id);
-}
-
-// Early, so that its views can move to their new sets while it still serves them.
-void ShardLeader::foretell_size(Set& set, Timestamp newly_sealed_from) const {
-  const auto [shortest, longest] = std::ranges::minmax(set.set->def.windows, {}, &WindowSpec::size);
-  if (set.is_too_long || shortest.size == longest.size) return;
-  size_t bytes = 0;
-  std::optional<TimeRange> time;
-  for (const SharedPane& pane : set.holding.panes->within({newly_sealed_from, set.holding.sealed.end})) {
-    bytes += pane->memory_bytes;
-    widen(time, set.set->between_edges(pane->range.begin));
-  }
-  // A set may have half of the room, and this is a quarter of that.
-  set.is_too_long = time && static_cast<size_t>(1.0 * longest.size * bytes / (time->end - time->begin)) >
-                                context_.memory->room_bytes() / 8;
-  if (set.is_too_long) listener_.on_too_long(set.set->id);
 }
 
 void ShardLeader::shed(Set& set, Edit::Kind kind) {

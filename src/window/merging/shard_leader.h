@@ -23,8 +23,6 @@ class ShardLeader {
   struct Listener {
     std::function<void(PaneSetId, PaneCopy)> on_sealed;
     std::function<void()> on_short_of_memory;
-    // The set has windows of several lengths, and will be large once it holds the longest.
-    std::function<void(PaneSetId)> on_too_long;
   };
 
   ShardLeader(const Context& context, partition::TableId table, Shard shard, Listener listener);
@@ -84,7 +82,6 @@ class ShardLeader {
     Turns edits;  // For each edit, with the finals that follow from it.
     Turns revisions;
     bool wants_publishing = false;
-    bool is_too_long = false;  // The listener has been told so.
     Charge charge;
   };
 
@@ -115,7 +112,6 @@ class ShardLeader {
   Task<> apply_in_turn(Set& set, Edit edit);
   Task<> copy_to_replica(Set& set);
   void note_start(Set& set);
-  void foretell_size(Set& set, Timestamp newly_sealed_from) const;
   void shed(Set& set, Edit::Kind kind);
   void give_up(Set& set, const Error& error);
   bool is_current(const Set& set) const;

@@ -9,7 +9,7 @@
 namespace millrace::window {
 namespace {
 
-// The layout also changes without the catalog, when a family parts its lengths.
+// The layout also changes without the catalog, when another merger plans it.
 constexpr Duration kLayoutAskedEvery = 5s;
 // Leaders keep sealed panes for much longer than this, so a follower that takes over reads no record again.
 constexpr Duration kCopyEvery = 2s;
@@ -36,17 +36,7 @@ SharedPaneSet runnable(const Bytes& def) {
 
 // One shard's part of panes that were made for fewer shards.
 PaneCopy narrowed(const SharedPaneSet& set, PaneCopy copy, Shard shard) {
-  for (PackedPane& packed : copy.panes) {
-    if (packed.cell_count == 0) continue;
-    PaneStore store(set);
-    store.add({&packed, 1});
-    const SharedPanes panes = store.snapshot();
-    const Pane& pane = *panes->list[0];
-    PackedPane own = split(set->def, pane.range, pane.records, panes->keys.take(pane.groups),
-                           *pane.sparse_states(), shard.count)[shard.index];
-    packed.cell_count = own.cell_count;
-    packed.cells = std::move(own.cells);
-  }
+  for (PackedPane& pane : copy.panes) pane = part_of(set->def, std::move(pane), shard.index, shard.count);
   return copy;
 }
 
@@ -104,15 +94,16 @@ Task<> ShardReplica::follow_group() {
 }
 
 void ShardReplica::start_shard_leader() {
-  const auto on_sealed = [this](PaneSetId id, PaneCopy copy) { absorb(*sets_.at(id), std::move(copy)); };
-  const auto on_short_of_memory = [this] { shard_leader_tasks_.spawn(ask_for_more_shards()); };
-  const auto on_too_long = [this](PaneSetId id) {
-    if (layout_keeper_) layout_keeper_->part_lengths(id);
+  const auto on_sealed = [this](PaneSetId id, PaneCopy copy) {
+    Set& set = *sets_.at(id);
+    set.sealed_set.absorb(std::move(copy));
+    set.charge.set(set.sealed_set.panes().size() * sizeof(PackedPane));  // The cells are the merger's own.
   };
+  const auto on_short_of_memory = [this] { shard_leader_tasks_.spawn(ask_for_more_shards()); };
   if (shard_.index == 0)
     layout_keeper_ = std::make_shared<LayoutKeeper>(context_, table_, group_, adopted_layout());
-  shard_leader_ = std::make_shared<ShardLeader>(
-      context_, table_, shard_, ShardLeader::Listener{on_sealed, on_short_of_memory, on_too_long});
+  shard_leader_ = std::make_shared<ShardLeader>(context_, table_, shard_,
+                                                ShardLeader::Listener{on_sealed, on_short_of_memory});
   for (const auto& [id, set] : sets_) shard_leader_->add(set->sealed_set.set());
   shard_leader_->assign(serving_);
   shard_leader_tasks_.spawn(restore_sets());
@@ -122,6 +113,7 @@ void ShardReplica::end_shard_leader() {
   shard_leader_tasks_.cancel();
   if (layout_keeper_) std::exchange(layout_keeper_, nullptr)->stop();
   if (shard_leader_) std::exchange(shard_leader_, nullptr)->stop();
+  for (const SharedSet& set : std::views::values(sets_)) set->charge.set(set->sealed_set.memory_bytes());
 }
 
 Task<> ShardReplica::ask_for_more_shards() {
@@ -464,6 +456,8 @@ Task<bool> ShardReplica::copy_from(Address node, std::vector<SharedSet> sets) {
       continue;
     ++context_.runtime.metrics()["window_pane_copies_total"];
     context_.runtime.metrics()["window_bytes_copied_total"] += copy->second.bytes();
+    // Or a pane that is kept for long would keep the whole answer in memory.
+    for (PackedPane& pane : copy->second.panes) pane.cells = Bytes::copy_of(pane.cells.view());
     absorb(*set, std::move(copy->second));
     has_moved = true;
   }

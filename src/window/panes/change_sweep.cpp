@@ -92,10 +92,12 @@ Rows ChangeSweep::groups_touched(TimeRange times) const {
   Rows groups;
   std::vector<bool> is_seen(after.keys.rows);
   for (const SharedPane& delta : deltas_.within(times)) {
-    for (const uint32_t group : delta->groups) {
-      if (!is_seen[group] && !is_unwanted(group)) groups.push_back(group);
-      is_seen[group] = true;
-    }
+    delta->for_each_group([&](RowSpan some) {
+      for (const uint32_t group : some) {
+        if (!is_seen[group] && !is_unwanted(group)) groups.push_back(group);
+        is_seen[group] = true;
+      }
+    });
   }
   std::ranges::sort(groups);
   if (!request_.siblings) return groups;

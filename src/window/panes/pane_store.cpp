@@ -1,11 +1,11 @@
 #include "window/panes/pane_store.h"
 
-#include <bit>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <ranges>
 
+#include "base/finalized.h"
 #include "column/flags.h"
 #include "expr/columns.h"
-#include "expr/value_hash.h"
 
 namespace millrace::window {
 namespace {
@@ -17,6 +17,9 @@ constexpr size_t kPaneOverheadBytes = 512;
 constexpr size_t kGroupBytes = 48;
 // A joined pane that has one in this many of the groups gets them in order, for a pass over all.
 constexpr size_t kSortedSparseness = 8;
+// A pane that loses cells hides them, unless it is this small or would then hide one in this many.
+constexpr size_t kHidingCellsMin = 256;
+constexpr size_t kCellsPerHiddenMin = 8;
 
 Timestamp start_of(const SharedPane& pane) { return pane->range.begin; }
 
@@ -26,71 +29,20 @@ auto starting_in(List& panes, TimeRange range) {
   return std::span(first, std::ranges::lower_bound(first, panes.end(), range.end, {}, start_of));
 }
 
-}  // namespace
-
-PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<const Accumulator> states) {
-  if (keys.rows == 0) return {range, records};
+// The pane that tells a follower which cells another hides.
+PackedPane hidden_cells_of(const Pane& pane, const Batch& keys) {
+  States blank = pane.packed->blank();
+  for (Accumulator& state : blank) state.grow(pane.hidden.size());
   Buffer cells;
-  keys.encode(cells);
-  for (const Accumulator& state : states) state.save(cells);
-  return {.range = range,
-          .records = records,
-          .cell_count = static_cast<uint32_t>(keys.rows),
-          .cells = cells.share()};
+  write_block(keys.take(pane.hidden), blank, cells);
+  cells.put(pane.id);
+  return {.range = pane.range,
+          .cell_count = static_cast<uint32_t>(pane.hidden.size()),
+          .cells = Bytes::copy_of(cells.view()),
+          .id = pane.hidden_id};
 }
 
-Batch unpack_cells(const PackedPane& pane, std::span<Accumulator> states) {
-  Reader in(pane.cells);
-  Batch keys = Batch::decode(in);
-  for (Accumulator& state : states) state.load(in);
-  return keys;
-}
-
-Rows shards_of(const PaneSetDef& def, const Batch& keys, uint32_t shard_count) {
-  std::vector<uint64_t> hashes(keys.rows);
-  for (size_t key = 0; key < def.keys.size(); ++key) expr::mix_value_hashes(keys.columns[key], hashes);
-  Rows shards(keys.rows);
-  for (size_t row = 0; row < keys.rows; ++row) shards[row] = hashes[row] & (shard_count - 1);
-  return shards;
-}
-
-std::vector<Rows> by_shard(const PaneSetDef& def, const Batch& keys, uint32_t shard_count) {
-  const Rows shards = shards_of(def, keys, shard_count);
-  std::vector<Rows> cells(shard_count);
-  for (uint32_t cell = 0; cell < keys.rows; ++cell) cells[shards[cell]].push_back(cell);
-  return cells;
-}
-
-SplitPane split(const PaneSetDef& def, TimeRange range, uint64_t records, const Batch& keys,
-                std::span<const Accumulator> states, uint32_t shard_count) {
-  invariant(std::has_single_bit(shard_count), "shards come in powers of two");
-  if (shard_count == 1) return {pack(range, records, keys, states)};
-  SplitPane parts;
-  for (const Rows& some : by_shard(def, keys, shard_count)) {
-    std::vector<Accumulator> theirs;
-    for (const Accumulator& state : some.empty() ? states.first(0) : states)
-      theirs.push_back(state.take(some));
-    parts.push_back(pack(range, records, keys.take(some), theirs));
-  }
-  return parts;
-}
-
-void Pane::add_to(Accumulator& sum, uint32_t state) const {
-  if (is_dense) return sum.merge((*states)[state]);
-  if (!groups.empty()) sum.merge((*states)[state], groups);
-}
-
-void Pane::subtract_from(Accumulator& sum, uint32_t state) const {
-  if (is_dense) return sum.subtract((*states)[state]);
-  if (!groups.empty()) sum.subtract((*states)[state], groups);
-}
-
-std::shared_ptr<const std::vector<Accumulator>> Pane::sparse_states() const {
-  if (!is_dense) return states;
-  auto sparse = std::make_shared<std::vector<Accumulator>>();
-  for (const Accumulator& state : *states) sparse->push_back(state.take(groups));
-  return sparse;
-}
+}  // namespace
 
 std::span<const SharedPane> Panes::within(TimeRange range) const { return starting_in(list, range); }
 
@@ -106,51 +58,99 @@ uint64_t Panes::records_within(TimeRange range) const {
   return records;
 }
 
-std::vector<PackedPane> Panes::packed(std::span<const SharedPane> some) const {
+std::vector<PackedPane> Panes::packed(std::span<const SharedPane> some, std::span<const PaneId> had) const {
   std::vector<PackedPane> all;
   for (const SharedPane& pane : some) {
-    all.push_back(pane->groups.empty()
-                      ? PackedPane{pane->range, pane->records, pane->error}
-                      : pack(pane->range, pane->records, keys.take(pane->groups), *pane->sparse_states()));
-    all.back().changes = pane->changes;
-    all.back().id = pane->id;
+    if (!pane->hidden.empty() && !std::ranges::binary_search(had, pane->hidden_id))
+      all.push_back(hidden_cells_of(*pane, keys));
+    if (std::ranges::binary_search(had, pane->id)) continue;
+    PackedPane& one = all.emplace_back(pane->range, pane->records, pane->error);
+    if (pane->packed) {
+      one.cell_count = pane->packed->size();
+      one.cells = pane->packed->bytes();
+    } else if (pane->cell_count() > 0) {
+      one = pack(pane->range, pane->records, keys.take(pane->loose.groups), *pane->unpacked().states);
+    }
+    one.changes = pane->changes;
+    one.id = pane->id;
   }
   return all;
 }
 
+std::vector<PaneId> ids_of(std::span<const SharedPane> panes) {
+  std::vector<PaneId> ids;
+  for (const SharedPane& pane : panes) {
+    ids.push_back(pane->id);
+    if (!pane->hidden.empty()) ids.push_back(pane->hidden_id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
 size_t bytes_to_unpack(const Panes& panes, std::span<const PackedPane> packed) {
-  size_t cells = 0;
+  size_t loose_cells = 0;
+  size_t most_cells = 0;  // Of a pane that stays packed. Such panes have much the same groups.
   size_t bytes = 0;
   for (const PackedPane& pane : packed) {
-    cells += pane.cell_count;
+    pane.id == 0 ? loose_cells += pane.cell_count
+                 : most_cells = std::max<size_t>(most_cells, pane.cell_count);
     bytes += pane.cells.size();
   }
-  return bytes + cells * panes.set->cell_bytes + (cells - std::min(cells, panes.keys.rows)) * kGroupBytes;
+  const size_t groups = loose_cells + most_cells;
+  return bytes + loose_cells * panes.set->cell_bytes +
+         (groups - std::min(groups, panes.keys.rows)) * kGroupBytes;
 }
 
 PaneStore::PaneStore(SharedPaneSet set, PaneId first_id)
     : set_(std::move(set)),
-      empty_states_(set_->def.states.begin(), set_->def.states.end()),
+      blank_(std::make_shared<States>(set_->def.states.begin(), set_->def.states.end())),
       groups_(set_->def.key_types()),
       next_id_(first_id) {}
 
-SharedPane PaneStore::completed(Pane pane, std::vector<Accumulator> states) {
-  pane.memory_bytes = kPaneOverheadBytes + pane.groups.capacity() * sizeof(uint32_t);
-  for (const Accumulator& state : states) pane.memory_bytes += state.memory_bytes();
-  pane.states = std::make_shared<std::vector<Accumulator>>(std::move(states));
-  pane.is_sorted = std::ranges::is_sorted(pane.groups);
+SharedPane PaneStore::completed(Pane pane) {
+  if (pane.packed) {
+    pane.memory_bytes =
+        sizeof(Pane) + pane.packed->memory_bytes() + pane.hidden.capacity() * sizeof(uint32_t);
+  } else {
+    pane.memory_bytes = kPaneOverheadBytes + pane.loose.groups.capacity() * sizeof(uint32_t);
+    for (const Accumulator& state : *pane.loose.states) pane.memory_bytes += state.memory_bytes();
+    pane.loose.is_sorted = std::ranges::is_sorted(pane.loose.groups);
+  }
   if (pane.id == 0 && next_id_ != 0) pane.id = next_id_++;
   return std::make_shared<Pane>(std::move(pane));
 }
 
+SharedPane PaneStore::completed(Pane pane, States states) {
+  pane.loose.states = std::make_shared<States>(std::move(states));
+  return completed(std::move(pane));
+}
+
 void PaneStore::add(std::span<const PackedPane> packed) {
-  for (const PackedPane& pane : packed) insert(unpack(pane));
+  std::map<PaneId, Pane> hiders;  // By the pane whose cells they hide.
+  for (const PackedPane& one : packed) {
+    Pane pane = unpack(one);
+    if (const Bytes rest = pane.packed ? pane.packed->rest() : Bytes(); !rest.empty()) {
+      hiders[from_bytes<PaneId>(rest)] = std::move(pane);
+    } else {
+      insert(completed(std::move(pane)));
+    }
+  }
+  for (SharedPane& shared : hiders.empty() ? std::span<SharedPane>() : panes_) {
+    const auto hider = hiders.find(shared->id);
+    if (hider == hiders.end() || hider->second.cell_count() == 0) continue;
+    Pane pane = *shared;
+    pane.hidden = hider->second.unpacked().groups;
+    std::ranges::sort(pane.hidden);
+    pane.hidden_id = hider->second.id;
+    shared = completed(std::move(pane));
+  }
 }
 
 void PaneStore::patch(std::span<const PackedPane> packed) {
   ++patch_count_;
   last_patch_.clear();
-  for (const PackedPane& pane : packed) last_patch_.push_back(insert(unpack(pane)));
+  last_dropped_.clear();
+  for (const PackedPane& pane : packed) last_patch_.push_back(insert(completed(unpack(pane))));
   std::ranges::sort(last_patch_, {}, start_of);
 }
 
@@ -159,12 +159,12 @@ void PaneStore::remove(std::span<const Removal> removals) {
   const bool can_negate =
       std::ranges::count(set_->def.states, expr::State::Kind::kQuantileSketch, &expr::State::kind) == 0;
   for (const Removal& removal : removals) {
-    const SharedPane removed = unpack(removal.removed);
-    last_patch_.push_back(negated(*removed));
-    if (removed->groups.empty() || (can_negate && removal.dropped.rows == 0)) {
+    const Pane removed = unpack(removal.removed);
+    last_patch_.push_back(negated(removed));
+    if (removed.cell_count() == 0 || (can_negate && removal.dropped.rows == 0)) {
       insert(last_patch_.back());
     } else {
-      rewrite(removal, *removed);
+      drop_cells(removal, removed, can_negate);
     }
   }
   std::ranges::sort(last_patch_, {}, start_of);
@@ -172,88 +172,143 @@ void PaneStore::remove(std::span<const Removal> removals) {
 
 // States that cannot be negative are empty.
 SharedPane PaneStore::negated(const Pane& pane) {
-  std::vector<Accumulator> states = empty_states_;
+  States states = *blank_;
   for (size_t i = 0; i < states.size(); ++i) {
     const expr::State& state = states[i].state();
-    states[i].grow(pane.groups.size());
+    states[i].grow(pane.cell_count());
     if (state.invertible() && state.kind != expr::State::Kind::kQuantileSketch)
-      states[i].subtract((*pane.states)[i]);
+      states[i].subtract((*pane.loose.states)[i]);
   }
   return completed(
-      {.range = pane.range, .records = -pane.records, .groups = pane.groups, .changes = pane.changes},
+      {.range = pane.range, .records = -pane.records, .changes = pane.changes, .loose = {pane.loose.groups}},
       std::move(states));
 }
 
 // It counts no records.
 SharedPane PaneStore::only(const Pane& pane, const std::function<bool(uint32_t group)>& keeps) {
-  const Rows kept = rows_where(pane.groups.size(), [&](size_t cell) { return keeps(pane.groups[cell]); });
-  Pane part{.range = pane.range, .groups = expr::gather(pane.groups, kept)};
-  std::vector<Accumulator> states = empty_states_;
+  const LooseCells all = pane.unpacked();
+  const Rows kept = rows_where(all.groups.size(), [&](size_t cell) { return keeps(all.groups[cell]); });
+  States states = *blank_;
   for (size_t state = 0; state < states.size() && !kept.empty(); ++state)
-    states[state] = (*pane.states)[state].take(pane.is_dense ? part.groups : kept);
-  return completed(std::move(part), std::move(states));
+    states[state] = (*all.states)[state].take(kept);
+  return completed({.range = pane.range, .loose = {expr::gather(all.groups, kept)}}, std::move(states));
 }
 
-void PaneStore::rewrite(const Removal& removal, const Pane& removed) {
+// The pane without the cells of these groups, which it has. Null if it had better be made anew.
+SharedPane PaneStore::hiding(const SharedPane& pane, Rows groups) {
+  if (groups.empty()) return pane;
+  // A follower of 0.5.1 would count the cells.
+  if (next_id_ == 0 || !is_finalized() ||
+      kCellsPerHiddenMin * (pane->hidden.size() + groups.size()) > pane->cell_count())
+    return nullptr;
+  Pane rest = pane->packed ? *pane : *with_cells_packed(*pane);
+  std::ranges::sort(groups);
+  rest.hidden.resize(pane->hidden.size() + groups.size());
+  std::ranges::merge(pane->hidden, groups, rest.hidden.begin());
+  rest.hidden_id = next_id_++;
+  return completed(std::move(rest));
+}
+
+// The stretch's large panes stay, with the dropped cells hidden. Its small ones are joined with the new cells
+// and with what is subtracted. Without `can_negate`, all count as small.
+void PaneStore::drop_cells(const Removal& removal, const Pane& removed, bool can_negate) {
   const auto groups_of = [this](const Batch& keys) {
     Rows groups;
     if (keys.rows > 0) groups_.find(keys, groups);
+    std::erase(groups, kNoGroup);
     std::ranges::sort(groups);
     return groups;
   };
-  const Rows dropped = groups_of(removal.dropped);
+  CellPicker dropped(groups_of(removal.dropped), {});
   const Rows lost = groups_of(removal.lost);
   const auto is_lost = [&](uint32_t group) { return std::ranges::binary_search(lost, group); };
-  std::vector<bool> drops(groups_.size());
-  for (const uint32_t group : dropped) {
-    if (group != kNoGroup) drops[group] = true;
-  }
-  const auto is_dropped = [&](uint32_t group) -> bool { return drops[group]; };
+  const auto stays = [&](uint32_t group) { return !std::ranges::binary_search(dropped.groups(), group); };
 
+  const std::span<SharedPane> had = starting_in(panes_, removal.stretch);
+  invariant(!had.empty(), "removed records were in some pane");
   uint64_t records = -removed.records;
   uint64_t changes = removed.changes;
   std::vector<SharedPane> parts;
-  for (const SharedPane& pane : starting_in(panes_, removal.stretch)) {
-    records += pane->records;
-    changes += pane->changes;
-    parts.push_back(only(*pane, std::not_fn(is_dropped)));
+  for (SharedPane& pane : had) {
+    const bool is_large = can_negate && pane->cell_count() >= kHidingCellsMin;
+    SharedPane rest = is_large ? hiding(pane, dropped.groups_in(*pane)) : nullptr;
+    if (!rest) {
+      records += pane->records;
+      changes += pane->changes;
+      parts.push_back(only(*pane, stays));
+    }
+    pane = std::move(rest);
   }
-  for (const PackedPane& pane : removal.read_again) parts.push_back(only(*unpack(pane), is_lost));
-  if (removal.mended.cell_count > 0) parts.push_back(unpack(removal.mended));
-  invariant(!parts.empty(), "removed records were in some pane");
+  std::erase(panes_, nullptr);
+  for (const PackedPane& pane : removal.read_again) parts.push_back(only(unpack(pane), is_lost));
+  if (removal.mended.cell_count > 0) parts.push_back(completed(unpack(removal.mended)));
+  const SharedPane rest = only(removed, stays);
+  parts.push_back(negated(*rest));
 
   Pane whole = *join(parts);
-  std::vector<Accumulator> states = *whole.states;
-  const SharedPane rest = only(removed, std::not_fn(is_dropped));
-  Rows cell_of(groups_.size());
-  for (uint32_t cell = 0; const uint32_t group : whole.groups)
-    cell_of[group] = whole.is_dense ? group : cell++;
-  const Rows cells = expr::gather(cell_of, rest->groups);
+  States states = *whole.loose.states;
+  cell_of_group_.resize(groups_.size(), kNoGroup);
+  for (uint32_t cell = 0; const uint32_t group : whole.loose.groups)
+    cell_of_group_[group] = whole.loose.is_dense ? group : cell++;
+  const Rows cells = expr::gather(cell_of_group_, rest->loose.groups);
+  for (const uint32_t group : whole.loose.groups) cell_of_group_[group] = kNoGroup;
   for (size_t i = 0; i < states.size() && !cells.empty(); ++i) {
-    if (states[i].state().invertible()) states[i].subtract((*rest->states)[i], cells);
+    if (const expr::State& state = states[i].state();
+        state.invertible() && state.kind == expr::State::Kind::kQuantileSketch)
+      states[i].subtract((*rest->loose.states)[i], cells);
   }
   whole.records = records;
   whole.changes = changes;
   whole.id = 0;
-  erase(removal.stretch);
   insert(completed(std::move(whole), std::move(states)));
-  if (!dropped.empty() && !std::ranges::all_of(set_->def.states, &expr::State::can_undo_merges))
-    start_new_generation();
+
+  Rows& all_dropped = last_dropped_[removal.stretch.begin];
+  Rows both;
+  std::ranges::set_union(all_dropped, dropped.groups(), std::back_inserter(both));
+  all_dropped = std::move(both);
 }
 
 SharedPane PaneStore::insert(SharedPane pane) {
   return *panes_.insert(std::ranges::upper_bound(panes_, start_of(pane), {}, start_of), pane);
 }
 
-SharedPane PaneStore::unpack(const PackedPane& packed) {
-  Pane pane{.range = packed.range,
-            .records = packed.records,
-            .error = packed.error,
-            .changes = packed.changes,
-            .id = packed.id};
-  std::vector<Accumulator> states = empty_states_;
-  if (packed.cell_count > 0) groups_.assign(unpack_cells(packed, states), pane.groups);
-  return completed(std::move(pane), std::move(states));
+Pane PaneStore::unpack(const PackedPane& packed) {
+  Pane pane{packed.range, packed.records, packed.error, packed.changes, packed.id};
+  if (packed.cells.empty()) {
+    pane.loose.states = blank_;
+  } else if (packed.id != 0) {
+    pane.packed = std::make_shared<PackedCells>(blank_, packed.cells, packed.cell_count, groups_);
+  } else {
+    const auto states = std::make_shared<States>(*blank_);
+    groups_.assign(unpack_cells(packed, *states), pane.loose.groups);
+    pane.loose.states = states;
+  }
+  return pane;
+}
+
+// In the order of their groups, so that a group is looked for in one block.
+SharedPane PaneStore::with_cells_packed(const Pane& pane) {
+  const LooseCells& loose = pane.loose;
+  Rows groups = loose.groups;
+  Rows cells = loose.is_dense ? groups : expr::all_rows(groups.size());
+  if (!loose.is_sorted) {
+    std::vector<uint64_t> both(groups.size());
+    for (size_t i = 0; i < both.size(); ++i) both[i] = uint64_t{groups[i]} << 32 | cells[i];
+    boost::sort::pdqsort_branchless(both.begin(), both.end());
+    for (size_t i = 0; i < both.size(); ++i) {
+      groups[i] = both[i] >> 32;
+      cells[i] = static_cast<uint32_t>(both[i]);
+    }
+  }
+  Pane packed{pane.range, pane.records, pane.error, pane.changes, pane.id};
+  packed.packed = std::make_shared<PackedCells>(blank_, groups_.keys(), groups, *loose.states, cells);
+  return completed(std::move(packed));
+}
+
+void PaneStore::pack(TimeRange range) {
+  for (SharedPane& pane : starting_in(panes_, range)) {
+    if (!pane->packed && pane->cell_count() > 0) pane = with_cells_packed(*pane);
+  }
 }
 
 void PaneStore::erase(TimeRange range) {
@@ -261,7 +316,6 @@ void PaneStore::erase(TimeRange range) {
 }
 
 SharedPane PaneStore::join(std::span<const SharedPane> parts) {
-  if (parts.size() == 1) return parts[0];
   Pane whole{parts[0]->range};
   for (const SharedPane& part : parts) {
     whole.range = hull(whole.range, part->range);
@@ -269,31 +323,34 @@ SharedPane PaneStore::join(std::span<const SharedPane> parts) {
     whole.changes += part->changes;
     if (!whole.error) whole.error = part->error;
   }
-  if (whole.error) return completed(std::move(whole), empty_states_);
+  if (whole.error) return completed(std::move(whole), *blank_);
 
+  Rows& groups = whole.loose.groups;
   cell_of_group_.resize(groups_.size(), kNoGroup);
   for (const SharedPane& part : parts) {
-    for (const uint32_t group : part->groups) {
-      if (cell_of_group_[group] != kNoGroup) continue;
-      cell_of_group_[group] = whole.groups.size();
-      whole.groups.push_back(group);
-    }
+    part->for_each_group([&](RowSpan some) {
+      for (const uint32_t group : some) {
+        if (cell_of_group_[group] != kNoGroup) continue;
+        cell_of_group_[group] = groups.size();
+        groups.push_back(group);
+      }
+    });
   }
-  if (kSortedSparseness * whole.groups.size() >= groups_.size() && !std::ranges::is_sorted(whole.groups)) {
-    whole.groups = rows_where(
-        groups_.size(), [cells = cell_of_group_.data()](size_t group) { return cells[group] != kNoGroup; });
-    for (uint32_t cell = 0; cell < whole.groups.size(); ++cell) cell_of_group_[whole.groups[cell]] = cell;
+  if (kSortedSparseness * groups.size() >= groups_.size() && !std::ranges::is_sorted(groups)) {
+    groups = rows_where(groups_.size(),
+                        [cells = cell_of_group_.data()](size_t group) { return cells[group] != kNoGroup; });
+    for (uint32_t cell = 0; cell < groups.size(); ++cell) cell_of_group_[groups[cell]] = cell;
   }
-  whole.is_dense = 4 * whole.groups.size() >= 3 * groups_.size();
-  std::vector<Accumulator> states =
-      whole.is_dense ? dense_sum(parts) : sparse_sum(parts, whole.groups.size());
-  for (const uint32_t group : whole.groups) cell_of_group_[group] = kNoGroup;
-  whole.groups.shrink_to_fit();
+  whole.loose.is_dense = 4 * groups.size() >= 3 * groups_.size();
+  States states = whole.loose.is_dense ? dense_sum(parts) : sparse_sum(parts, groups.size());
+  for (Accumulator& state : states) state.settle();
+  for (const uint32_t group : groups) cell_of_group_[group] = kNoGroup;
+  groups.shrink_to_fit();
   return completed(std::move(whole), std::move(states));
 }
 
-std::vector<Accumulator> PaneStore::dense_sum(std::span<const SharedPane> parts) const {
-  std::vector<Accumulator> states = empty_states_;
+States PaneStore::dense_sum(std::span<const SharedPane> parts) const {
+  States states = *blank_;
   for (uint32_t state = 0; state < states.size(); ++state) {
     states[state].grow(groups_.size());
     for (const SharedPane& part : parts) part->add_to(states[state], state);
@@ -302,14 +359,17 @@ std::vector<Accumulator> PaneStore::dense_sum(std::span<const SharedPane> parts)
 }
 
 // Into the cells that cell_of_group_ gives.
-std::vector<Accumulator> PaneStore::sparse_sum(std::span<const SharedPane> parts, size_t cell_count) const {
-  std::vector<Accumulator> states = empty_states_;
+States PaneStore::sparse_sum(std::span<const SharedPane> parts, size_t cell_count) const {
+  States states = *blank_;
   for (Accumulator& state : states) state.grow(cell_count);
   for (const SharedPane& part : parts) {
-    const Rows cells = expr::gather(cell_of_group_, part->groups);
-    const expr::Selection sources = part->is_dense ? expr::Selection(part->groups) : std::nullopt;
-    for (size_t state = 0; state < states.size(); ++state)
-      states[state].merge((*part->states)[state], cells, sources);
+    const Rows loose_cells = expr::gather(cell_of_group_, part->loose.groups);
+    for (uint32_t state = 0; state < states.size(); ++state) {
+      part->for_each_cell(state, [&](RowSpan groups, const Accumulator& cells, expr::Selection selected) {
+        states[state].merge(cells, part->packed ? RowSpan(expr::gather(cell_of_group_, groups)) : loose_cells,
+                            selected);
+      });
+    }
   }
   return states;
 }
@@ -319,21 +379,25 @@ void PaneStore::compact(TimeRange range, Joining joining) {
     size_t first;
     size_t count;
     TimeRange range;
-    size_t cells;
+    size_t size;
+  };
+  // A cell that lists values may have any number of them.
+  const auto size_of = [has_lists =
+                            std::ranges::any_of(set_->def.states, lists_values)](const SharedPane& pane) {
+    return has_lists ? pane->memory_bytes : pane->cell_count();
   };
   const std::span<SharedPane> panes = starting_in(panes_, range);
-  if (joining.in_any_order)
-    std::ranges::sort(panes, std::greater(), [](const SharedPane& pane) { return pane->groups.size(); });
+  if (joining.in_any_order) std::ranges::sort(panes, std::greater(), size_of);
   std::vector<Run> runs;
   for (size_t i = 0; i < panes.size(); ++i) {
-    Run run{i, 1, panes[i]->range, panes[i]->groups.size()};
+    Run run{i, 1, panes[i]->range, size_of(panes[i])};
     for (; !runs.empty(); runs.pop_back()) {
       const Run& before = runs.back();
       const TimeRange both = hull(before.range, run.range);
-      if (joining.only_like_sizes && 2 * run.cells < before.cells) break;
+      if (joining.only_like_sizes && 2 * run.size < before.size) break;
       if (joining.only_overlapping && run.range.begin >= before.range.end) break;
       if (both != before.range && both.end > set_->between_edges(both.begin).end) break;
-      run = {before.first, before.count + run.count, both, std::max(before.cells, run.cells)};
+      run = {before.first, before.count + run.count, both, std::max(before.size, run.size)};
     }
     runs.push_back(run);
   }
@@ -341,7 +405,13 @@ void PaneStore::compact(TimeRange range, Joining joining) {
   joined.reserve(runs.size());
   for (const Run& run : runs) {
     const std::span<SharedPane> parts = panes.subspan(run.first, run.count);
-    joined.push_back(join(parts));
+    // Hidden cells may be of erased records, so a thorough joining leaves none.
+    const bool stays = parts.size() == 1 && (joining.only_like_sizes || parts[0]->hidden.empty());
+    joined.push_back(stays ? parts[0] : join(parts));
+    // Or all of a long history might be loose at once.
+    if (!stays && std::ranges::any_of(parts, [](const SharedPane& part) { return !!part->packed; }) &&
+        joined.back()->cell_count() > 0)
+      joined.back() = with_cells_packed(*joined.back());
     std::ranges::fill(parts, nullptr);
   }
   if (joining.in_any_order) std::ranges::sort(joined, {}, start_of);
@@ -350,28 +420,27 @@ void PaneStore::compact(TimeRange range, Joining joining) {
 }
 
 void PaneStore::thin_before(Timestamp edge) {
-  std::vector<Accumulator> later = empty_states_;
+  States later = *blank_;
   for (Accumulator& state : later) state.grow(groups_.size());
   std::vector<uint8_t> is_unseen(groups_.size(), 1);
-  for (SharedPane& shared : starting_in(panes_, {.end = edge}) | std::views::reverse) {
-    const Pane& pane = *shared;
-    if (pane.groups.empty()) continue;
-    std::vector<uint8_t> matters(pane.groups.size());
-    for (size_t i = 0; i < matters.size(); ++i) matters[i] = std::exchange(is_unseen[pane.groups[i]], 0);
-    const expr::Selection sources = pane.is_dense ? expr::Selection(pane.groups) : std::nullopt;
+  for (SharedPane& pane : starting_in(panes_, {.end = edge}) | std::views::reverse) {
+    if (pane->cell_count() == 0) continue;
+    const auto [groups, cells, is_dense, is_sorted] = pane->unpacked();
+    std::vector<uint8_t> matters(groups.size());
+    for (size_t i = 0; i < matters.size(); ++i) matters[i] = std::exchange(is_unseen[groups[i]], 0);
     for (uint32_t state = 0; state < later.size(); ++state) {
-      later[state].flag_changes((*pane.states)[state], pane.groups, sources, matters);
-      pane.add_to(later[state], state);
+      later[state].flag_changes((*cells)[state], groups, {}, matters);
+      later[state].merge((*cells)[state], groups);
     }
     const Rows kept =
         rows_where(matters.size(), [matters = matters.data()](size_t i) { return matters[i] != 0; });
     if (kept.size() == matters.size()) continue;
-    Pane thin{pane.range, pane.records, pane.error, expr::gather(pane.groups, kept)};
-    thin.changes = pane.changes;
-    std::vector<Accumulator> states = empty_states_;
+    Pane thin{pane->range, pane->records, pane->error, pane->changes};
+    thin.loose.groups = expr::gather(groups, kept);
+    States states = *blank_;
     for (size_t state = 0; state < states.size() && !kept.empty(); ++state)
-      states[state] = (*pane.states)[state].take(pane.is_dense ? thin.groups : kept);
-    shared = completed(std::move(thin), std::move(states));
+      states[state] = (*cells)[state].take(kept);
+    pane = completed(std::move(thin), std::move(states));
   }
   start_new_generation();
 }
@@ -380,8 +449,12 @@ void PaneStore::collect_garbage() {
   constexpr size_t kGroupsIgnored = 1024;
   if (groups_.size() < groups_at_last_collection_ * 3 / 2 + kGroupsIgnored && !panes_.empty()) return;
   std::vector<uint8_t> used(groups_.size());
+  const auto use = [&](RowSpan groups) {
+    for (const uint32_t group : groups) used[group] = 1;
+  };
   for (const SharedPane& pane : panes_) {
-    for (const uint32_t group : pane->groups) used[group] = 1;
+    pane->for_each_group(use);
+    use(pane->hidden);
   }
   const Rows kept = rows_where(used.size(), [used = used.data()](size_t group) { return used[group] != 0; });
   if (2 * kept.size() < groups_.size()) {
@@ -392,14 +465,19 @@ void PaneStore::collect_garbage() {
     for (size_t i = 0; i < kept.size(); ++i) renumbered[kept[i]] = ids[i];
     for (SharedPane& pane : panes_) {
       Pane copy = *pane;
-      for (uint32_t& group : copy.groups) group = renumbered[group];
-      copy.states = pane->sparse_states();
-      copy.is_dense = false;
+      if (pane->packed) {
+        copy.packed = std::make_shared<PackedCells>(*pane->packed, renumbered);
+      } else {
+        copy.loose = pane->unpacked();
+      }
+      copy.loose.groups = expr::gather(renumbered, copy.loose.groups);
+      copy.hidden = expr::gather(renumbered, copy.hidden);
       pane = std::make_shared<Pane>(std::move(copy));
     }
     groups_ = std::move(fewer);
     cell_of_group_ = {};
     last_patch_.clear();
+    last_dropped_.clear();
     ++numbering_;
     start_new_generation();
   }
@@ -407,8 +485,8 @@ void PaneStore::collect_garbage() {
 }
 
 SharedPanes PaneStore::snapshot() const {
-  Panes panes{set_,       generation_,  groups_.keys(), panes_, groups_.memory_bytes(),
-              numbering_, patch_count_, last_patch_};
+  Panes panes{set_,       generation_,  groups_.keys(), panes_,       groups_.memory_bytes(),
+              numbering_, patch_count_, last_patch_,    last_dropped_};
   for (const SharedPane& pane : panes_) panes.memory_bytes += pane->memory_bytes;
   return std::make_shared<Panes>(std::move(panes));
 }

@@ -12,7 +12,6 @@ namespace {
 using expr::Accumulator;
 using expr::Expr;
 using Kind = expr::State::Kind;
-using States = std::vector<Accumulator>;
 using Flags = std::vector<uint8_t>;
 
 constexpr uint32_t kNoGroup = expr::GroupTable::kNoGroup;
@@ -164,7 +163,7 @@ std::optional<Removal> plan_removal(const PaneStore& store, const Panes& stored,
   std::ranges::sort(known);
   const Panes held =
       Subset(stored.keys, std::move(known), lsm::consecutive(all.states.size())).of(stored, panes.stored);
-  for (const SharedPane& pane : held.list) all.add(held.keys.take(pane->groups), *pane->states);
+  for (const SharedPane& pane : held.list) all.add(held.keys.take(pane->loose.groups), *pane->loose.states);
 
   Fates fates(keys.rows);
   fates.remains = added.has;

@@ -10,6 +10,8 @@ constexpr size_t kStrideMin = 3;
 constexpr size_t kSuffixesMax = 32;
 // Adding a pane costs about as much as this many cells, before its first.
 constexpr size_t kPaneOverheadCells = 64;
+// Picking out more groups than one in this many costs more than adding up all.
+constexpr size_t kGroupsPerRestackedMin = 4;
 
 Timestamp start_of(const SharedPane& pane) { return pane->range.begin; }
 
@@ -43,6 +45,7 @@ void Slider::move_to(const Panes& panes, TimeRange window) {
     add_to_stacks(*pane);
   }
   window_ = window;
+  for_each_lane([](Lane& lane, uint32_t, bool) { lane.running.settle(); });
   sum_stacks();
 }
 
@@ -60,6 +63,41 @@ void Slider::follow_patch(const Panes& panes) {
     // Otherwise the store has dropped the stretch, and no window will need it.
     if (!panes.within(stretch).empty()) add_to_stacks(*pane);
   }
+  Rows dropped;
+  for (const auto& [start, groups] : panes.last_dropped) {
+    if (window_.contains(start)) dropped.insert(dropped.end(), groups.begin(), groups.end());
+  }
+  if (!dropped.empty()) restack(std::move(dropped));
+}
+
+// The stacks cannot subtract a cell, so they add up these groups again.
+void Slider::restack(Rows groups) {
+  const Rows states = states_that(false);
+  if (states.empty()) return;
+  std::ranges::sort(groups);
+  groups.erase(std::ranges::unique(groups).begin(), groups.end());
+  if (kGroupsPerRestackedMin * groups.size() > presence_.size()) return clear();
+  for (const uint32_t state : states) {
+    lanes_[state]->running.forget(groups);
+    for (std::shared_ptr<expr::Accumulator>& suffix : lanes_[state]->suffixes) own(suffix).forget(groups);
+  }
+  for (CellPicker picker(std::move(groups), states); const SharedPane& pane : panes_)
+    add_to_stacks(picker.cut(*pane));
+}
+
+Rows Slider::states_that(bool subtract) {
+  Rows states;
+  for_each_lane([&](Lane&, uint32_t state, bool subtracts) {
+    if (subtracts == subtract) states.push_back(state);
+  });
+  return states;
+}
+
+expr::Accumulator& Slider::own(std::shared_ptr<expr::Accumulator>& suffix) const {
+  if (suffix.use_count() > 1) suffix = std::make_shared<expr::Accumulator>(*suffix);
+  std::atomic_thread_fence(std::memory_order_acquire);  // A copy may just have let go of it.
+  suffix->grow(presence_.size());
+  return *suffix;
 }
 
 // The store may have joined the patch with other panes, and this must hold on to none that it has let go.
@@ -68,11 +106,24 @@ void Slider::follow_store(const Panes& panes, TimeRange stretch) {
   const std::ranges::subrange had(first, std::ranges::lower_bound(panes_, stretch.end, {}, start_of));
   const std::span<const SharedPane> has = panes.within(stretch);
   if (has.empty()) return;
+  const auto same_cells = [](const auto& all, const SharedPane& pane) -> const Pane* {
+    const auto found = std::ranges::find_if(all, [&](const SharedPane& other) {
+      return other == pane || (pane->packed && other->packed == pane->packed);
+    });
+    return found == all.end() ? nullptr : found->get();
+  };
   for (const SharedPane& pane : has) {
-    if (std::ranges::count(had, pane) == 0) count_in(*pane);
+    if (same_cells(had, pane) == nullptr) count_in(*pane);
   }
   for (const SharedPane& pane : had) {
-    if (std::ranges::count(has, pane) == 0) count_out(*pane);
+    const Pane* const now = same_cells(has, pane);
+    if (now == nullptr) {
+      count_out(*pane);
+    } else if (now->hidden.size() > pane->hidden.size()) {
+      Rows newly_hidden;
+      std::ranges::set_difference(now->hidden, pane->hidden, std::back_inserter(newly_hidden));
+      count_out(CellPicker(std::move(newly_hidden), states_that(true)).cut(*pane));
+    }
   }
   panes_.insert(panes_.erase(had.begin(), had.end()), has.begin(), has.end());
 }
@@ -95,14 +146,18 @@ void Slider::grow(const Panes& panes) {
 }
 
 void Slider::count_in(const Pane& pane) {
-  for (const uint32_t group : pane.groups) ++presence_[group];
+  pane.for_each_group([presence = presence_.data()](RowSpan groups) {
+    for (const uint32_t group : groups) ++presence[group];
+  });
   for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
     if (subtracts) pane.add_to(lane.running, state);
   });
 }
 
 void Slider::count_out(const Pane& pane) {
-  for (const uint32_t group : pane.groups) --presence_[group];
+  pane.for_each_group([presence = presence_.data()](RowSpan groups) {
+    for (const uint32_t group : groups) --presence[group];
+  });
   for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
     if (subtracts) pane.subtract_from(lane.running, state);
   });
@@ -112,20 +167,15 @@ void Slider::add_to_stacks(const Pane& pane) {
   for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
     if (subtracts) return;
     if (pane.range.begin >= newer_from_) return pane.add_to(lane.running, state);
-    for (size_t i = suffix_starts_.size(); i-- > 0 && suffix_starts_[i] <= pane.range.begin;) {
-      std::shared_ptr<expr::Accumulator>& suffix = lane.suffixes[i];
-      if (suffix.use_count() > 1) suffix = std::make_shared<expr::Accumulator>(*suffix);
-      std::atomic_thread_fence(std::memory_order_acquire);  // A copy may just have let go of it.
-      suffix->grow(presence_.size());
-      pane.add_to(*suffix, state);
-    }
+    for (size_t i = suffix_starts_.size(); i-- > 0 && suffix_starts_[i] <= pane.range.begin;)
+      pane.add_to(own(lane.suffixes[i]), state);
   });
 }
 
 void Slider::make_suffixes(const PaneSet& set) {
   newer_from_ = window_.end;
   size_t cells = 1;
-  for (const SharedPane& pane : panes_) cells += kPaneOverheadCells + pane->groups.size();
+  for (const SharedPane& pane : panes_) cells += kPaneOverheadCells + pane->cell_count();
   // Sparse panes are less to add, and to keep, than their suffixes.
   const size_t panes_per_suffix_cost = presence_.size() * panes_.size() / cells;
   const size_t stride =

@@ -49,6 +49,10 @@ class Slider {
   void count_out(const Pane& pane);
   void add_to_stacks(const Pane& pane);
   void follow_store(const Panes& panes, TimeRange stretch);
+  void restack(Rows groups);
+  Rows states_that(bool subtract);
+  // So that it can be changed.
+  expr::Accumulator& own(std::shared_ptr<expr::Accumulator>& suffix) const;
   void make_suffixes(const PaneSet& set);
   void sum_stacks();
 

@@ -35,20 +35,11 @@ class Subset {
   Panes of(const Panes& panes, TimeRange range);
 
  private:
-  struct Found {
-    Rows cells;   // Of the pane.
-    Rows groups;  // The new number of each.
-  };
-
-  Found find_in(const Pane& pane);
   // Null if it has nothing to give.
   SharedPane cut(const Pane& pane);
 
   Batch keys_;
-  size_t group_count_;
-  Rows groups_;
-  Rows states_;
-  std::vector<bool> is_wanted_;  // By group. Empty until a pane needs it.
+  CellPicker picker_;
   std::map<const Pane*, SharedPane> cut_;
 };
 

@@ -36,7 +36,7 @@ std::vector<std::string> explain_sharing(const SharedView& view, std::span<const
                                          const catalog::State& state) {
   if (view->depends_on_window)
     return {"Pane set: none; each window is scanned anew, since records are tested against its bounds"};
-  const std::vector<Sharers> groups = share({family.begin(), family.end()}, Lengths::kTogether);
+  const std::vector<Sharers> groups = share({family.begin(), family.end()});
   const SharedPaneSet planned = set_for(*std::ranges::find_if(
       groups, [&](const Sharers& sharers) { return std::ranges::count(sharers, view) > 0; }));
   const PaneSet& set = *planned;

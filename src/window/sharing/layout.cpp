@@ -40,7 +40,7 @@ Layout Layout::parse(const Bytes& bytes) {
 }
 
 Layout Layout::changes_after(uint64_t known_version) const {
-  Layout changes{.version = version, .next_id = next_id, .with_lengths_apart = with_lengths_apart};
+  Layout changes{.version = version, .next_id = next_id};
   if (known_version == version) return changes;
   for (const auto& set : sets) {
     if (set.second.version > known_version) changes.sets.insert(changes.sets.end(), set);

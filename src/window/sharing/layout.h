@@ -31,7 +31,8 @@ struct Layout {
   uint64_t version = 0;
   // It has all the views with lower ids, but for those that have no panes.
   uint32_t next_id = 0;
-  std::set<FamilyId> with_lengths_apart;
+  std::set<FamilyId>
+      with_lengths_apart;  // Only 0.5.1 uses it. The log has layouts without a mark, so it stays.
   std::map<PaneSetId, Set> sets;
 };
 

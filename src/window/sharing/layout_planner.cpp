@@ -36,16 +36,9 @@ std::map<PaneSetId, Layout::Set> LayoutPlanner::revise(const Changes& changes) {
       added[view->family].push_back(view);
     }
   }
-  std::set<FamilyId> parted;
-  for (const PaneSetId set : changes.too_long) {
-    if (!groups_.contains(set)) continue;
-    const FamilyId family = groups_.at(set).views.begin()->second->family;
-    if (with_lengths_apart_.insert(family).second) added.try_emplace(*parted.insert(family).first);
-  }
   for (const auto& [family, views] : added) {
     try {
       std::erase_if(families_[family].sets, [&](PaneSetId set) { return !groups_.contains(set); });
-      if (parted.contains(family)) part_lengths(family);
       place(family, views);
     } catch (const Error& error) {
       spdlog::error("no pane set can be planned for some views: {}", error.message());
@@ -93,8 +86,7 @@ void LayoutPlanner::place(FamilyId id, const Sharers& views) {
   Sharers all = neighbours_of(family, unserved);
   all.insert(all.end(), unserved.begin(), unserved.end());
   const auto is_unserved = [&](const SharedView& view) { return !set_of_.contains(view->id()); };
-  for (const Sharers& sharers :
-       share(std::move(all), with_lengths_apart_.contains(id) ? Lengths::kApart : Lengths::kTogether)) {
+  for (const Sharers& sharers : share(std::move(all))) {
     if (std::ranges::any_of(sharers, is_unserved)) move_together(sharers);
   }
 }
@@ -114,13 +106,6 @@ Sharers LayoutPlanner::neighbours_of(const Family& family, const Sharers& views)
       std::ranges::copy(std::views::values(group->second.views), std::back_inserter(neighbours));
   }
   return neighbours;
-}
-
-void LayoutPlanner::part_lengths(FamilyId id) {
-  Sharers all;
-  for (const PaneSetId set : families_.at(id).sets)
-    std::ranges::copy(std::views::values(groups_.at(set).views), std::back_inserter(all));
-  for (const Sharers& sharers : share(std::move(all), Lengths::kApart)) move_together(sharers);
 }
 
 void LayoutPlanner::move_together(const Sharers& views) {

@@ -14,17 +14,14 @@ class LayoutPlanner {
  public:
   struct Changes {
     std::map<ViewId, SharedView> views;  // Null for one that has gone.
-    std::set<PaneSetId> too_long;        // Their families keep lengths apart from now on.
     bool expects_removals = false;       // New sets then keep runners-up beside their extremes.
   };
 
   // It knows no view yet. Those of the first revise() keep the sets that `layout` gives them.
-  explicit LayoutPlanner(const Layout& layout)
-      : inherited_(layout.sets), with_lengths_apart_(layout.with_lengths_apart) {}
+  explicit LayoutPlanner(const Layout& layout) : inherited_(layout.sets) {}
 
   // For Layout::revise().
   std::map<PaneSetId, Layout::Set> revise(const Changes& changes);
-  const std::set<FamilyId>& with_lengths_apart() const { return with_lengths_apart_; }
 
  private:
   struct Group {
@@ -41,13 +38,11 @@ class LayoutPlanner {
   void inherit(const std::map<ViewId, SharedView>& views);
   void place(FamilyId id, const Sharers& views);
   Sharers neighbours_of(const Family& family, const Sharers& views) const;
-  void part_lengths(FamilyId id);
   void move_together(const Sharers& views);
   void move(const SharedView& view, const SharedPaneSet& set);
   void remove(ViewId view);
 
   std::map<PaneSetId, Layout::Set> inherited_;
-  std::set<FamilyId> with_lengths_apart_;
   std::map<PaneSetId, Group> groups_;
   std::map<ViewId, PaneSetId> set_of_;
   std::map<FamilyId, Family> families_;

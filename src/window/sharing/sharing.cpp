@@ -16,6 +16,9 @@ constexpr size_t kConstantsMax = 1 << 10;
 constexpr size_t kConstantsOfShortList = 64;
 // Leaders and mergers keep about this much of any set.
 constexpr Duration kKeptAnyway = 1min;
+// A set keeps all its cells for as long as its longest window, and each further set costs the leaders time.
+// This saves nearly as much memory as any lower ratio: see journal/packed-panes.md.
+constexpr int kLengthRatioMax = 5;
 // Views try only the newest sets, so that planning takes no longer for each as they grow many.
 constexpr size_t kSetsTriedMax = 32;
 
@@ -78,8 +81,8 @@ std::vector<Sharers> by_length(Sharers views) {
   std::vector<Kept> kept;
   for (auto next = views.begin(); next != views.end();) {
     Kept alike;
-    for (const Duration longest = length(*next); next != views.end() && length(*next) > longest / 4 * 3;
-         ++next) {
+    for (const Duration longest = length(*next);
+         next != views.end() && length(*next) * kLengthRatioMax > longest; ++next) {
       const auto host = std::ranges::find_if(kept, [&](const Kept& longer) { return longer.covers(**next); });
       (host == kept.end() ? alike : *host).add(*next);
     }
@@ -116,9 +119,8 @@ void place(std::span<const SharedView> views, std::vector<Sharers>& sets) {
   place(views.subspan(views.size() / 2), sets);
 }
 
-void share_alike(Sharers views, Lengths lengths, std::vector<Sharers>& all) {
-  for (Sharers& some :
-       lengths == Lengths::kApart ? by_length(std::move(views)) : std::vector<Sharers>{std::move(views)}) {
+void share_alike(Sharers views, std::vector<Sharers>& all) {
+  for (Sharers& some : by_length(std::move(views))) {
     std::ranges::sort(some, {}, &View::id);
     std::vector<Sharers> groups;
     for (const Sharers& kind : by_operands(some)) place(kind, groups);
@@ -128,11 +130,11 @@ void share_alike(Sharers views, Lengths lengths, std::vector<Sharers>& all) {
 
 }  // namespace
 
-std::vector<Sharers> share(Sharers views, Lengths lengths) {
+std::vector<Sharers> share(Sharers views) {
   std::map<std::set<partition::TableId>, Sharers> by_dimensions;
   for (SharedView& view : views) by_dimensions[dimensions_of(*view)].push_back(std::move(view));
   std::vector<Sharers> all;
-  for (auto& [dimensions, alike] : by_dimensions) share_alike(std::move(alike), lengths, all);
+  for (auto& [dimensions, alike] : by_dimensions) share_alike(std::move(alike), all);
   return all;
 }
 

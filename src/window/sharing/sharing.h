@@ -7,12 +7,8 @@ namespace millrace::window {
 
 using Sharers = std::vector<SharedView>;
 
-// A set keeps all its views' groups for as long as its longest window. Keeping lengths apart saves that
-// memory, but has more sets read each record.
-enum class Lengths : uint8_t { kTogether, kApart };
-
 // Divides views of one family into those that should share a set.
-std::vector<Sharers> share(Sharers views, Lengths lengths);
+std::vector<Sharers> share(Sharers views);
 SharedPaneSet set_for(std::span<const SharedView> views);
 // What its filter tests. Views that agree on that are the likeliest to share.
 std::set<expr::Expr> operands_of(const View& view);

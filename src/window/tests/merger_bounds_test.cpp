@@ -37,15 +37,11 @@ TEST_F(MergerBounds, MoreLostCellsThanAFilterCanListAreReadWithTheirStretch) {
   EXPECT_EQ(cells_read_to_delete(8000), 0);
 }
 
-TEST_F(MergerBounds, ASuccessorPartsLengthsThatItFindsTooLargeInTheSealedPanes) {
+TEST_F(MergerBounds, ASmallSuccessorKeepsTheSealedPanesPacked) {
   memory_of = {{0, kSmallNodeBytes}, {2, kSmallNodeBytes}};
   form();
   for (const auto& [size, tariff] : {std::pair(10s, "day"), {120s, "night"}})
     create({.window = {size, 10s}, .terms = {{compare("tariff", "=", tariff)}}, .keys = {"district"}});
-  const auto share_a_set = [&] {
-    const std::vector<ViewStatus> statuses = world->run(nodes[0].windows->status());
-    return statuses.at(0).pane_set == statuses.at(1).pane_set;
-  };
   for (Timestamp time = kHour; time < kHour + 150s; time += 10s, world->run_for(1s)) {
     std::vector<Record> some(10'000);
     for (int32_t meter = 0; meter < 10'000; ++meter) some[meter] = {meter, time, meter, "day", 1};
@@ -53,11 +49,13 @@ TEST_F(MergerBounds, ASuccessorPartsLengthsThatItFindsTooLargeInTheSealedPanes) 
   }
   world->run_for(20s);
   ASSERT_EQ(merger_of(views[0].def), 1);
-  ASSERT_TRUE(share_a_set());
   nodes[1].machine->kill();
   world->run_for(30s);
   EXPECT_EQ(metric("window_pane_sets_suspended_total"), 0);
-  EXPECT_FALSE(share_a_set());
+  const std::vector<ViewStatus> statuses = world->run(nodes[0].windows->status());
+  EXPECT_EQ(statuses.at(0).pane_set, statuses.at(1).pane_set);
+  EXPECT_GT(statuses[0].memory_bytes, 0);
+  EXPECT_LT(statuses[0].memory_bytes + statuses[1].memory_bytes, 12 * 15 * 10'000);
 }
 
 }  // namespace

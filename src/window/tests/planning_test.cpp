@@ -55,20 +55,20 @@ TEST_F(Planning, ANewViewChangesOnlyItsOwnSet) {
   EXPECT_EQ(layout.sets.size(), 1);
 }
 
-TEST_F(Planning, LengthsStayApartOnceASetWasTooLongAlsoForTheNextMerger) {
+TEST_F(Planning, LengthsAreApartAlsoForTheNextMerger) {
   add(of_district(1, 1min));
   add(of_district(2, 1h));
   add(of_district(2, 1min));
-  ASSERT_EQ(layout.sets.size(), 1);
-  layout.revise(planner.revise({.too_long = {layout.sets.begin()->first}}));
-  EXPECT_EQ(layout.sets.at(unshared(views[0])->id).views.size(), 1);
+  EXPECT_EQ(layout.sets.size(), 2);
+  for (const auto& [id, planned] : layout.sets) {
+    const auto windows = from_bytes<PaneSetDef>(planned.def).windows;
+    EXPECT_EQ(std::ranges::count(planned.views, views[0]->id()), windows.back().size == 1h ? 0 : 1);
+  }
 
-  layout.with_lengths_apart = planner.with_lengths_apart();
   planner = LayoutPlanner(layout);
   LayoutPlanner::Changes all;
   for (const SharedView& view : views) all.views[view->id()] = view;
   layout.revise(planner.revise(all));
-  EXPECT_TRUE(layout.sets.contains(unshared(views[0])->id));
   add(of_district(3, 1min));
   EXPECT_EQ(layout.sets.size(), 2);
   expect_each_served_once();

@@ -29,12 +29,14 @@ std::vector<AggregateCall> aggregates() {
           {"min", {col("tariff")}, compare("load", ">", "50")},
           {.name = "last", .args = {load}, .order = {col("meter")}},
           {.name = "count", .args = {col("tariff")}, .distinct = true},
+          {.name = "count", .args = {load}, .distinct = true},
           {"approx_count_distinct", {load}},
           {"approx_percentile", {load, half}},
           {.name = "percentile_disc", .args = {half}, .order = {load}}};
 }
 
-std::vector<PackedPane> pane_of(const PaneSet& set, std::span<const Record> records) {
+std::vector<PackedPane> pane_of(const PaneSet& set, std::span<const Record> records,
+                                TimeRange stretch = kStretch) {
   if (records.empty()) return {};
   const Batch rows = batch_of(records);
   expr::GroupTable table(set.def.key_types());
@@ -45,13 +47,13 @@ std::vector<PackedPane> pane_of(const PaneSet& set, std::span<const Record> reco
     state.grow(table.size());
     state.update(rows, groups);
   }
-  return split(set.def, kStretch, rows.rows, table.keys(), states, 1);
+  return split(set.def, stretch, rows.rows, table.keys(), states, 1);
 }
 
 Slider slider_of(const PaneSet& set) { return {set, lsm::consecutive(set.def.states.size())}; }
 
-Lines totals(Slider& slider, const Panes& panes) {
-  slider.move_to(panes, kStretch);
+Lines totals(Slider& slider, const Panes& panes, TimeRange window = kStretch) {
+  slider.move_to(panes, window);
   Batch all = panes.keys;
   for (uint32_t state = 0; state < panes.set->def.states.size(); ++state) {
     if (!expr::is_runners_up(panes.set->def.states[state]))
@@ -59,15 +61,15 @@ Lines totals(Slider& slider, const Panes& panes) {
   }
   Lines lines =
       lines_of(all.take(rows_where(all.rows, [&](size_t group) { return slider.presence()[group] > 0; })));
-  lines.push_back(std::to_string(panes.records_within(kStretch)));
+  lines.push_back(std::to_string(panes.records_within(window)));
   return lines;
 }
 
-Lines totals(const SharedPaneSet& set, std::span<const PackedPane> panes) {
+Lines totals(const SharedPaneSet& set, std::span<const PackedPane> panes, TimeRange window = kStretch) {
   PaneStore store(set);
   store.add(panes);
   Slider slider = slider_of(*set);
-  return totals(slider, *store.snapshot());
+  return totals(slider, *store.snapshot(), window);
 }
 
 struct Outcomes {
@@ -116,6 +118,7 @@ void check_removals(std::span<const AggregateCall> all, bool has_runners_up, siz
       store.patch(panes.deltas);
       store.remove(std::array{removal});
       if (random.below(2) == 0) store.compact(kStretch, {.in_any_order = true});
+      if (seed % 2 == 0) store.pack({});
 
       const Lines expected = totals(set, pane_of(*set, records));
       const SharedPanes left = store.snapshot();
@@ -133,6 +136,129 @@ TEST(Removals, LeaveThePanesOfTheRecordsThatRemain) {
     EXPECT_GT(outcomes.read_again, 1000);
     EXPECT_EQ(outcomes.mended > 0, has_runners_up);
   }
+}
+
+// A merger's store with eight stretches of a few thousand groups, and a window of six that slides over them.
+class LargePanes : public testing::TestWithParam<size_t> {
+ protected:
+  static constexpr size_t kStretches = 8;
+  static constexpr int32_t kGroups = 2600;
+
+  LargePanes() {
+    PaneSetDef def{.windows = {{60s, 10s}}, .keys = {col("district")}, .states = {expr::State()}};
+    expr::plan_aggregate(aggregates()[GetParam()], def.states, 0);
+    if (const auto more = expr::runners_up_of(def.states.back())) def.states.push_back(*more);
+    set_ = std::make_shared<const PaneSet>(def);
+    store_.emplace(set_, 1);
+    for (size_t i = 0; i < kStretches; ++i) {
+      for (int meter = 0; meter < 2 * kGroups; ++meter) {
+        Record& record = records_[i].emplace_back(random_record(random_, {}));
+        record.meter = meter;
+        record.district = static_cast<int32_t>(random_.below(kGroups));
+      }
+      store_->add(pane_of(*set_, records_[i], stretch(i)));
+    }
+    store_->pack({});
+  }
+
+  static TimeRange stretch(size_t i) { return {Timestamp(10s * i), Timestamp(10s * (i + 1))}; }
+
+  // Deletes five records, and adds one.
+  void correct(size_t i) {
+    std::vector<Record>& records = records_[i];
+    const std::vector<Record> removed(records.end() - 5, records.end());
+    records.resize(records.size() - 5);
+    std::vector<Record> added{removed[0]};
+    added[0].load = random_.below(100);
+    records.insert(records.begin(), added[0]);
+    const StretchPanes panes{.stored = stretch(i), .deltas = pane_of(*set_, added, stretch(i))};
+    Removal removal =
+        plan_removal(*store_, *store_->snapshot(), stretch(i), pane_of(*set_, removed, stretch(i)), panes)
+            .value();
+    if (removal.lost.rows > 0) removal.read_again = pane_of(*set_, records, stretch(i));
+    store_->patch(panes.deltas);
+    store_->remove(std::array{removal});
+    store_->compact(stretch(i), {.only_like_sizes = true, .in_any_order = true});
+    store_->pack({});
+  }
+
+  Lines expected(TimeRange window) const {
+    std::vector<PackedPane> all;
+    for (size_t i = 0; i < kStretches; ++i) all.push_back(pane_of(*set_, records_[i], stretch(i))[0]);
+    return totals(set_, all, window);
+  }
+
+  sim::Random random_{1};
+  SharedPaneSet set_;
+  std::optional<PaneStore> store_;
+  std::array<std::vector<Record>, kStretches> records_;
+};
+
+TEST_P(LargePanes, LoseRecordsWithoutBeingCopiedOrAddedUpAgain) {
+  Slider running = slider_of(*set_);
+  const SharedPanes first = store_->snapshot();
+  for (size_t step = 0; step < 9; ++step) {
+    const TimeRange window{stretch(step / 3).begin, stretch(step / 3 + 5).end};
+    running.move_to(*store_->snapshot(), window);
+    correct(step % 4 + 2);
+    ASSERT_EQ(totals(running, *store_->snapshot(), window), expected(window)) << step;
+  }
+  const SharedPanes left = store_->snapshot();
+  EXPECT_EQ(left->generation, first->generation);
+  size_t cells_copied = 0;
+  for (const PackedPane& pane : left->packed(left->list, ids_of(first->list)))
+    cells_copied += pane.cell_count;
+  EXPECT_LT(cells_copied, 9 * 2 * 6);
+
+  // A follower takes over, and so do the two halves of its shard.
+  const TimeRange window{stretch(1).begin, stretch(6).end};
+  const std::vector<PackedPane> copy = left->packed(left->list);
+  EXPECT_EQ(totals(set_, copy, window), expected(window));
+  Lines of_halves;
+  for (const uint32_t shard : {0, 1}) {
+    std::vector<PackedPane> half;
+    for (const PackedPane& pane : copy) half.push_back(part_of(set_->def, pane, shard, 2));
+    const Lines lines = totals(set_, half, window);
+    of_halves.insert(of_halves.begin(), lines.begin(), lines.end() - (shard == 0 ? 0 : 1));
+  }
+  std::ranges::sort(of_halves.begin(), of_halves.end() - 1);
+  Lines whole = expected(window);
+  std::ranges::sort(whole.begin(), whole.end() - 1);
+  EXPECT_EQ(of_halves, whole);
+  PaneStore successor(set_, 1 << 20);
+  successor.add(copy);
+  EXPECT_EQ(ids_of(successor.snapshot()->list), ids_of(left->list));
+
+  // A purge leaves no cell hidden.
+  store_->compact({}, {});
+  const SharedPanes purged = store_->snapshot();
+  EXPECT_EQ(ids_of(purged->list).size(), kStretches);
+  EXPECT_EQ(totals(set_, purged->packed(purged->list), window), expected(window));
+}
+
+// A sum, an extreme, the last value, two kinds of DISTINCT and a percentile.
+INSTANTIATE_TEST_SUITE_P(Removals, LargePanes, testing::Values(2, 5, 7, 8, 9, 12));
+
+TEST(PackedPanes, TakeFewBytesAndKeepTheirCellsWhenGroupsAreRenumbered) {
+  PaneSetDef def{.windows = {{10s, 10s}}, .keys = {col("district")}};
+  for (const char* name : {"count", "sum", "max"}) expr::plan_aggregate({name, {col("load")}}, def.states, 0);
+  const auto set = std::make_shared<const PaneSet>(def);
+  sim::Random random(1);
+  std::vector<Record> records(15'000);
+  for (int32_t district = 0; Record& record : records)
+    (record = random_record(random, {})).district = district++;
+  const TimeRange earlier{kStretch.begin - 10s, kStretch.begin};
+  PaneStore store(set, 1);
+  store.add(pane_of(*set, std::span(records).first(10'000), earlier));
+  store.add(pane_of(*set, std::span(records).last(5000)));
+  store.pack({});
+  store.erase(earlier);
+  store.collect_garbage();
+  const SharedPanes left = store.snapshot();
+  EXPECT_EQ(left->keys.rows, 5000);
+  EXPECT_LT(left->list[0]->memory_bytes, 6 * 5000);
+  Slider slider = slider_of(*set);
+  EXPECT_EQ(totals(slider, *left), totals(set, pane_of(*set, std::span(records).last(5000))));
 }
 
 TEST(Removals, RunnersUpTellTheThreeBestValuesHoweverTheRowsWereDivided) {
