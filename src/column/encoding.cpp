@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "column/builder.h"
+#include "column/encoding_parts.h"
 #include "column/flags.h"
 #include "column/prefetch.h"
 
@@ -50,12 +51,6 @@ void encode_doubles(std::span<const double> values, bool single, Effort effort, 
   Buffer integers;
   out.put(Decimals::convert(values, single, integers.extend<int64_t>(values.size())).places);
   encode_integers<int64_t>(elements<int64_t>(integers), effort, out);
-}
-
-Decimals decode_decimals(Type type, Reader& in) {
-  const Decimals decimals{in.get<uint8_t>(), type.id == TypeId::kReal};
-  check_encoding(decimals.places <= Decimals::kNone);
-  return decimals;
 }
 
 Buffer decode_doubles(Type type, size_t rows, Reader& in) {
@@ -139,18 +134,6 @@ void encode_strings(const Column& column, Effort effort, Buffer& out) {
   encode_integers<int32_t>(lengths, effort, out);
   encode_chars(column.strings.chars.view().substr(offsets.front(), offsets.back() - offsets.front()), effort,
                out);
-}
-
-Strings decode_entries(size_t rows, Reader& in) {
-  const size_t entries = in.get<uint32_t>();
-  check_encoding(entries <= 2 * rows + 16);
-  const Buffer lengths = decode_integers<int32_t>(entries, in);
-  Buffer offsets;
-  uint32_t* offset = offsets.extend<uint32_t>(entries + 1);
-  uint64_t size = *offset = 0;
-  for (const uint32_t length : elements<uint32_t>(lengths)) *++offset = size += length;
-  check_encoding(size <= std::numeric_limits<uint32_t>::max());
-  return {offsets.share(), decode_chars(size, in)};
 }
 
 Buffer decode_slots(Type type, size_t rows, Reader& in) {
@@ -237,6 +220,24 @@ Column with_null_rows(Column column, RowSpan rows, size_t first = 0) {
 }
 
 }  // namespace
+
+Decimals decode_decimals(Type type, Reader& in) {
+  const Decimals decimals{in.get<uint8_t>(), type.id == TypeId::kReal};
+  check_encoding(decimals.places <= Decimals::kNone);
+  return decimals;
+}
+
+Strings decode_entries(size_t rows, Reader& in) {
+  const size_t entries = in.get<uint32_t>();
+  check_encoding(entries <= 2 * rows + 16);
+  const Buffer lengths = decode_integers<int32_t>(entries, in);
+  Buffer offsets;
+  uint32_t* offset = offsets.extend<uint32_t>(entries + 1);
+  uint64_t size = *offset = 0;
+  for (const uint32_t length : elements<uint32_t>(lengths)) *++offset = size += length;
+  check_encoding(size <= std::numeric_limits<uint32_t>::max());
+  return {offsets.share(), decode_chars(size, in)};
+}
 
 void encode_values(const Column& column, Effort effort, Buffer& out) {
   if (column.values.empty()) return;

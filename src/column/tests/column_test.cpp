@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "column/encoded_cells.h"
 #include "column/encoding.h"
 #include "column/kernels.h"
 #include "column/packed.h"
@@ -57,6 +58,18 @@ TEST(Encoding, ReturnsAnyStretchAlone) {
     const size_t begin = random() % column.size();
     const size_t end = begin + 1 + random() % (column.size() - begin);
     expect_identical(column.slice(begin, end), stored.slice(begin, end));
+  }
+}
+
+TEST(Encoding, ReturnsSingleValuesInAnyOrder) {
+  for (uint64_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed);
+    const Column column = random_column(random, random_type(random), 1 + random() % 1000);
+    EncodedCells cells(column.type, column.size(), encoded(column, Effort::kThorough));
+    for (int reads = 0; reads < 40; ++reads) {
+      const size_t row = reads == 1 ? column.size() - 1 : random() % column.size();
+      ASSERT_TRUE(cells.at(row) == Cell::of(column, row)) << "seed " << seed << ", row " << row;
+    }
   }
 }
 
