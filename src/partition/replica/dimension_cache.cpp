@@ -8,7 +8,7 @@ namespace millrace::partition {
 namespace {
 
 constexpr size_t kLayersMax = 12;
-// A record whose bucket has a change costs some ten times as much.
+// A record whose series has a change costs some ten times as much.
 constexpr size_t kBaseRowsPerChange = 32;
 constexpr size_t kBaseRowsPerOldChange = 512;
 constexpr Duration kOldAfter = 10s;

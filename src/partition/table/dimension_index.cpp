@@ -1,261 +1,80 @@
 #include "partition/table/dimension_index.h"
 
 #include <algorithm>
-#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 
-#include "lsm/rows/keys.h"
+#include "lsm/rows/erasures.h"
+#include "partition/table/hashed_rows.h"
 
 namespace millrace::partition {
 namespace {
 
 // Layers are joined on the event loop.
 constexpr size_t kJoinedRowsMax = 4096;
-constexpr size_t kSharedValuesMax = 1 << 20;
-// Most buckets have at most this many slots, which are then searched without a branch.
-constexpr uint32_t kShortBucket = 3;
-constexpr size_t kGroupRows = 64;
-constexpr size_t kProbesAhead = 24;
 
-struct [[gnu::packed]] Slot {
-  uint64_t word;
-  int64_t valid_from;
-  uint32_t values;  // A row of HashedRows::values().
-};
+// `values`, with the `others` in place of those `rows`.
+Column patched(const Column& values, RowSpan rows, const Column& others) {
+  const size_t width = values.type.width();
+  Buffer slots;
+  slots.append(values.values.view());
+  Buffer nulls;
+  nulls.append(values.nulls.view());
+  if (nulls.empty() && others.nulls.view().contains('\1'))
+    std::memset(nulls.extend(values.size()), 0, values.size());
+  for (size_t i = 0; const uint32_t row : rows) {
+    std::memcpy(slots.data() + row * width, others.values.data() + i * width, width);
+    if (!nulls.empty()) nulls.data()[row] = static_cast<char>(others.is_null(i));
+    ++i;
+  }
+  if (values.type.layout() != Layout::kString) return {values.type, slots.share(), nulls.share()};
 
-bool is_one_integer(const Batch& series) {
-  const auto is_integer = [](const Column& column) {
-    return column.type.layout() == Layout::kInt32 || column.type.layout() == Layout::kInt64;
-  };
-  return series.columns.size() == 1 && is_integer(series.columns.front());
+  // The others' texts follow those of `values`. A layer may have far more than these rows use.
+  Buffer offsets;
+  offsets.append(values.strings.offsets.view());
+  Buffer chars;
+  chars.append(values.strings.chars.view().substr(0, values.strings.offsets.as<uint32_t>().back()));
+  constexpr uint32_t kUnseen = UINT32_MAX;
+  Rows codes(others.strings.size(), kUnseen);
+  for (size_t i = 0; i < rows.size(); ++i) {
+    if (others.is_null(i)) continue;
+    uint32_t& code = codes[others.as<uint32_t>()[i]];
+    if (code == kUnseen) {
+      code = offsets.size() / sizeof(uint32_t) - 1;
+      chars.append(others.string(i));
+      offsets.put(static_cast<uint32_t>(chars.size()));
+    }
+    std::memcpy(slots.data() + rows[i] * width, &code, width);
+  }
+  return {values.type, slots.share(), nulls.share(), {offsets.share(), chars.share()}};
 }
-
-// A series is known by a word: its one integer, or else its hash.
-std::vector<uint64_t> words_of(const Batch& series) {
-  if (!is_one_integer(series)) return hash_rows(series, lsm::consecutive(series.columns.size()));
-  const Column& column = series.columns.front();
-  if (column.type.layout() == Layout::kInt32)
-    return {column.as<int32_t>().begin(), column.as<int32_t>().end()};
-  return {column.as<int64_t>().begin(), column.as<int64_t>().end()};
-}
-
-Batch series_of(const Batch& rows, std::span<const uint32_t> key) {
-  return lsm::project(rows, key.first(key.size() - 1));
-}
-
-// The rows that are looked up.
-struct Probes {
-  const Batch& series;
-  std::span<const int64_t> times;
-  std::vector<uint64_t> words = words_of(series);
-};
-
-// Numbers the rows, most of those that are alike with the same number, and gives the first of each number.
-Rows share_values(const Batch& rows, std::span<const uint32_t> columns, Rows& numbers) {
-  const std::vector<uint64_t> hashes = hash_rows(rows, columns);
-  boost::unordered_flat_map<uint64_t, uint32_t> known;
-  Rows firsts;
-  for (uint32_t row = 0; row < rows.rows; ++row) {
-    const auto found = known.find(hashes[row]);
-    const auto is_alike = [&](uint32_t column) {
-      return identical_values(rows.columns[column], row, rows.columns[column], firsts[found->second]);
-    };
-    if (found != known.end() && std::ranges::all_of(columns, is_alike)) {
-      numbers[row] = found->second;
-      continue;
-    }
-    if (known.size() < kSharedValuesMax) known.emplace(hashes[row], firsts.size());
-    numbers[row] = firsts.size();
-    firsts.push_back(row);
-  }
-  return firsts;
-}
-
-// Slots lie by bucket, and within one in order of word, valid_from and row. Slot zero stands for none.
-class HashedRows {
- public:
-  // With `keeps_rows`, Slot::values is the number of the row.
-  HashedRows(std::vector<uint32_t> key, const Batch& rows, bool keeps_rows)
-      : key_(std::move(key)),
-        has_exact_words_(key_.size() == 1 || is_one_integer(series_of(rows, key_))),
-        bucket_count_(rows.rows * 3 / 4 + 1),
-        starts_(bucket_count_ + 1) {
-    Rows columns = lsm::consecutive(rows.columns.size());
-    std::erase_if(columns, [&](uint32_t column) {
-      return column == key_.back() || (has_exact_words_ && column == key_.front());
-    });
-    Rows numbers = lsm::consecutive(rows.rows);
-    const Rows kept = has_exact_words_ && !keeps_rows ? share_values(rows, columns, numbers) : numbers;
-    values_ = {std::vector<Column>(rows.columns.size()), kept.size()};
-    for (const uint32_t column : columns)
-      values_.columns[column] =
-          kept.size() == rows.rows ? rows.columns[column] : rows.columns[column].take(kept);
-    fill_slots(words_of(series_of(rows, key_)), rows.columns[key_.back()].as<int64_t>(), numbers);
-  }
-
-  const std::vector<uint32_t>& key() const { return key_; }
-  const Batch& values() const { return values_; }
-  const Slot& operator[](uint32_t slot) const { return slots_[slot]; }
-  Rows values_of(RowSpan slots) const {
-    Rows rows(slots.size());
-    std::ranges::transform(slots, rows.begin(), [this](uint32_t slot) { return slots_[slot].values; });
-    return rows;
-  }
-  size_t memory_bytes() const {
-    return slots_.size() * sizeof(Slot) + starts_.size() * sizeof(uint32_t) + values_.memory_bytes();
-  }
-
-  // The slot of the last row of the probe's series that is not after `time`.
-  uint32_t find(const Probes& probes, size_t row, int64_t time) const {
-    const uint64_t word = probes.words[row];
-    const uint32_t bucket = bucket_of(word);
-    return confirm(probes, row, search(start_of(bucket), start_of(bucket + 1), word, time));
-  }
-
-  // The same for each probe at its own time. `unsure` gets those that have none or another series', or whose
-  // bucket is flagged.
-  Rows find_all(const Probes& probes, Rows& unsure) const {
-    const size_t count = probes.words.size();
-    const uint64_t* const words = probes.words.data();
-    const int64_t* const times = probes.times.data();
-    // It has each probe's bucket at first, and some after the last to look ahead to.
-    Rows found(count + 2 * kProbesAhead);
-    uint32_t* const places = found.data();
-    vectorized([=, this] {
-      for (size_t i = 0; i < count; ++i) places[i] = bucket_of(words[i]);
-    });
-    for (size_t i = 0; i < count; ++i) {
-      __builtin_prefetch(&starts_[places[i + 2 * kProbesAhead]]);
-      const uint32_t soon = places[i + kProbesAhead];
-      __builtin_prefetch(slots_.data() + start_of(soon));
-      __builtin_prefetch(reinterpret_cast<const char*>(slots_.data() + start_of(soon) + kShortBucket) - 1);
-      const uint32_t start = starts_[places[i]].load(std::memory_order_relaxed);
-      places[i] = search(start & ~kFlag, start_of(places[i] + 1), words[i], times[i]);
-      if (places[i] == 0 || start >= kFlag) [[unlikely]]
-        unsure.push_back(i);
-    }
-    found.resize(count);
-    for (size_t first = 0; first < count && !has_exact_words_; first += kGroupRows) {
-      const RowSpan group = RowSpan(found).subspan(first, std::min(kGroupRows, count - first));
-      prefetch_series(group);
-      for (size_t i = 0; i < group.size(); ++i) {
-        if (confirm(probes, first + i, group[i]) != group[i]) unsure.push_back(first + i);
-      }
-    }
-    return found;
-  }
-
-  // It is only a hint, so older states may see it too.
-  void flag(uint64_t word) const { starts_[bucket_of(word)].fetch_or(kFlag, std::memory_order_relaxed); }
-
- private:
-  static constexpr uint32_t kFlag = 1U << 31;
-
-  uint32_t bucket_of(uint64_t word) const {
-    word *= 0x9e3779b97f4a7c15;
-    return (((word ^ word >> 32) * 0xbf58476d1ce4e5b9 >> 32) * bucket_count_) >> 32;
-  }
-
-  uint32_t start_of(uint32_t bucket) const {
-    return starts_[bucket].load(std::memory_order_relaxed) & ~kFlag;
-  }
-
-  static std::pair<uint64_t, int64_t> order_of(const Slot& slot) { return {+slot.word, +slot.valid_from}; }
-
-  void fill_slots(std::span<const uint64_t> words, std::span<const int64_t> times, RowSpan values) {
-    invariant(words.size() + 1 < kFlag, "an index has fewer than 2^31 rows");
-    Rows ends(bucket_count_ + 1);
-    for (const uint64_t word : words) ++ends[bucket_of(word)];
-    std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), 1U);
-    for (size_t bucket = 0; bucket < ends.size(); ++bucket)
-      starts_[bucket].store(ends[bucket], std::memory_order_relaxed);
-    slots_.resize(1 + words.size() + kShortBucket, {.valid_from = INT64_MAX});
-    for (size_t row = 0; row < words.size(); ++row)
-      slots_[ends[bucket_of(words[row])]++] = {words[row], times[row], values[row]};
-    for (uint32_t bucket = 0; bucket < bucket_count_; ++bucket)
-      std::ranges::sort(std::span(slots_).subspan(start_of(bucket), ends[bucket] - start_of(bucket)), {},
-                        [](const Slot& slot) { return std::pair(order_of(slot), +slot.values); });
-  }
-
-  uint32_t search(uint32_t begin, uint32_t end, uint64_t word, int64_t time) const {
-    if (end - begin > kShortBucket) [[unlikely]] {
-      const auto bucket = std::span(slots_).subspan(begin, end - begin);
-      end = begin + (std::ranges::upper_bound(bucket, std::pair(word, time), {}, order_of) - bucket.begin());
-      begin = end - 1;
-    }
-    // It does no harm to read on into other buckets, since those have other words.
-    const Slot* const slots = slots_.data() + begin;
-    uint32_t found = 0;
-#pragma unroll
-    for (uint32_t step = 0; step < kShortBucket; ++step) {
-      const uint64_t differs = (slots[step].word ^ word) | uint64_t{slots[step].valid_from > time};
-      found = __builtin_unpredictable(differs == 0) ? begin + step : found;
-    }
-    return found;
-  }
-
-  void prefetch_series(RowSpan slots) const {
-    if (values_.rows == 0) return;
-    const Rows rows = values_of(slots);
-    for (const uint32_t column : std::span(key_).first(key_.size() - 1)) {
-      const Column some = values_.columns[column].take(rows);
-      if (some.type.layout() != Layout::kString) continue;
-      for (size_t row = 0; row < rows.size(); ++row) __builtin_prefetch(some.string(row).data());
-    }
-  }
-
-  // Passes over the slots of other series with the same hash.
-  uint32_t confirm(const Probes& probes, size_t row, uint32_t slot) const {
-    if (has_exact_words_) return slot;
-    const auto is_equal = [&](size_t place) {
-      return compare_values(probes.series.columns[place], row, values_.columns[key_[place]],
-                            slots_[slot].values) == 0;
-    };
-    for (; slot != 0 && slots_[slot].word == probes.words[row]; --slot) {
-      if (std::ranges::all_of(std::views::iota(size_t{0}, key_.size() - 1), is_equal)) return slot;
-    }
-    return 0;
-  }
-
-  std::vector<uint32_t> key_;
-  bool has_exact_words_;
-  uint64_t bucket_count_;
-  mutable std::vector<std::atomic<uint32_t>> starts_;  // With kFlag.
-  std::vector<Slot> slots_;
-  Batch values_;  // Columns that the slots have are empty.
-};
 
 // Where the rows that answer some probes are. Nearly all are in the base, and the others are patched in.
 class Answers {
  public:
-  Answers(const Probes& probes, const HashedRows& base, Rows slots)
-      : probes_(probes), base_(base), slots_(std::move(slots)) {}
+  Answers(const Probes& probes, const HashedRows& base, HashedRows::Found found)
+      : probes_(probes), base_(base), found_(std::move(found)) {}
 
   void set_missing(uint32_t row) { missing_.push_back(row); }
-  void set(uint32_t row, const HashedRows& source, uint32_t slot) {
+  void set(uint32_t row, const HashedRows& source, uint32_t id) {
     if (&source == &base_) {
-      slots_[row] = slot;
+      found_.ids[row] = id;
+      found_.values[row] = base_.values_of(id);
       return;
     }
     auto patch = std::ranges::find(patches_, &source, &Patch::source);
     if (patch == patches_.end()) patch = patches_.insert(patch, {&source});
     patch->rows.push_back(row);
-    patch->slots.push_back(slot);
+    patch->found.ids.push_back(id);
+    patch->found.values.push_back(source.values_of(id));
   }
 
-  Batch read(std::span<const DimensionColumn> columns) const {
-    const Rows values = base_.values_of(slots_);
-    Rows order;
-    if (!missing_.empty() || !patches_.empty()) order = lsm::consecutive(slots_.size());
-    uint32_t next = slots_.size();
-    for (const Patch& patch : patches_) {
-      for (const uint32_t row : patch.rows) order[row] = next++;
-    }
-    for (const uint32_t row : missing_) order[row] = next;
-    Batch rows{.rows = slots_.size()};
+  Batch read(std::span<const DimensionColumn> columns) && {
+    std::ranges::sort(missing_);
+    Batch rows{.rows = found_.ids.size()};
     rows.columns.reserve(columns.size());
-    for (const DimensionColumn column : columns) rows.columns.push_back(read(column, values, order));
+    for (const DimensionColumn column : columns)
+      rows.columns.push_back(lsm::with_nulls_at(read(column), missing_));
     return rows;
   }
 
@@ -263,42 +82,21 @@ class Answers {
   struct Patch {
     const HashedRows* source;
     Rows rows;
-    Rows slots;
+    HashedRows::Found found;
   };
 
-  // `order` picks from the base's values, then the patches', and then a NULL. It is empty if the first will
-  // do.
-  Column read(DimensionColumn wanted, RowSpan in_base, RowSpan order) const {
+  Column read(DimensionColumn wanted) const {
     const size_t place = std::ranges::find(base_.key(), wanted.number) - base_.key().begin();
-    const bool is_of_series = place < probes_.series.columns.size();
-    if (is_of_series && missing_.empty()) return probes_.series.columns[place];
-
-    ColumnBuilder values(wanted.type);
-    is_of_series ? values.append(probes_.series.columns[place], 0, slots_.size())
-                 : append(base_, slots_, in_base, wanted.number, values);
-    for (const auto& [source, rows, slots] : patches_) {
-      is_of_series ? values.append(probes_.series.columns[place], rows)
-                   : append(*source, slots, source->values_of(slots), wanted.number, values);
-    }
-    if (!missing_.empty()) values.add_null();
-    return order.empty() ? values.view() : values.view().take(order);
-  }
-
-  static void append(const HashedRows& source, RowSpan slots, RowSpan values, uint32_t column,
-                     ColumnBuilder& to) {
-    if (column >= source.values().columns.size() || source.values().rows == 0)
-      return to.add_nulls(slots.size());
-    if (column == source.key().back()) {
-      std::ranges::transform(slots, to.extend<int64_t>(slots.size()),
-                             [&](uint32_t slot) { return source[slot].valid_from; });
-      return;
-    }
-    to.append(source.values().columns[column], values);
+    if (place < probes_.series.columns.size()) return probes_.series.columns[place];
+    Column values = base_.read(wanted, found_);
+    for (const auto& [source, rows, found] : patches_)
+      values = patched(values, rows, source->read(wanted, found));
+    return values;
   }
 
   const Probes& probes_;
   const HashedRows& base_;
-  Rows slots_;
+  HashedRows::Found found_;
   std::vector<Patch> patches_;
   Rows missing_;
 };
@@ -342,7 +140,7 @@ class DimensionIndex::Layer {
   // Only the thread that makes states calls this.
   void flag_in(const BasePtr& base) const {
     if (std::exchange(flagged_in_, base).lock() == base) return;
-    for (const uint64_t word : words_of(series_of(rows, base->rows.key()))) base->rows.flag(word);
+    base->rows.flag(series_of(rows, base->rows.key()));
   }
 
   Batch rows;
@@ -359,7 +157,7 @@ class DimensionIndex::Layer {
 // walked once for each record. This remembers, for a sample of them, the time at which their run ends.
 class DimensionIndex::Shortcuts {
  public:
-  using Deleted = std::pair<size_t, uint32_t>;  // A layer, and a slot in it.
+  using Deleted = std::pair<size_t, uint32_t>;  // A layer, and a row's id in it.
 
   // One in 16 is.
   static bool is_sampled(Deleted row) { return row.second * 0x9e3779b9U >> 28 == 0; }
@@ -433,8 +231,9 @@ bool DimensionIndex::add_series_changed(const DimensionIndex& other, std::vector
 
 Batch DimensionIndex::as_of(const Batch& keys, const Column& times,
                             std::span<const DimensionColumn> columns) const {
+  constexpr uint32_t kNone = HashedRows::kNone;
   const HashedRows& base = base_->rows;
-  const Probes probes{keys, times.as<int64_t>()};
+  const Probes probes(keys, times.as<int64_t>());
   Rows unsure;
   Answers answers(probes, base, base.find_all(probes, unsure));
 
@@ -444,22 +243,23 @@ Batch DimensionIndex::as_of(const Batch& keys, const Column& times,
   std::vector<Shortcuts::Deleted> passed;
   for (const uint32_t row : unsure) {
     const HashedRows* source = nullptr;
-    uint32_t slot = 0;
+    uint32_t id = kNone;
     int64_t time = probes.times[row];
     passed.clear();
     while (true) {
-      std::tie(source, slot) = std::tuple(&base, base.find(probes, row, time));
+      std::tie(source, id) = std::tuple(&base, base.find(probes, row, time));
       std::optional<Shortcuts::Deleted> deleted;
       for (size_t i = 0; i < hashed.size(); ++i) {
-        const uint32_t found = hashed[i]->find(probes, row, time);
-        const Slot& newer = (*hashed[i])[found];
-        if (found == 0 || (slot != 0 && newer.valid_from < (*source)[slot].valid_from)) continue;
-        std::tie(source, slot) = std::tuple(hashed[i], found);
-        deleted = layers_[i]->deletes[newer.values] ? std::optional(std::pair(i, found)) : std::nullopt;
+        const HashedRows& layer = *hashed[i];
+        const uint32_t found = layer.find(probes, row, time);
+        if (found == kNone || (id != kNone && layer.valid_from(found) < source->valid_from(id))) continue;
+        std::tie(source, id) = std::tuple(&layer, found);
+        deleted =
+            layers_[i]->deletes[layer.number_of(found)] ? std::optional(std::pair(i, found)) : std::nullopt;
       }
       if (!deleted) break;
       // The row before one that was deleted holds in its stead.
-      time = (*source)[slot].valid_from - 1;
+      time = source->valid_from(id) - 1;
       if (!Shortcuts::is_sampled(*deleted)) continue;
       if (const std::optional<int64_t> end_of_run = shortcuts_->find(*deleted)) {
         time = *end_of_run;
@@ -468,14 +268,14 @@ Batch DimensionIndex::as_of(const Batch& keys, const Column& times,
       }
     }
     shortcuts_->add(passed, time);
-    slot == 0 ? answers.set_missing(row) : answers.set(row, *source, slot);
+    id == kNone ? answers.set_missing(row) : answers.set(row, *source, id);
   }
   const auto leave_out_nulls = [&](const Column& column) {
     for (const uint32_t row : flagged_rows(column.nulls)) answers.set_missing(row);
   };
   std::ranges::for_each(keys.columns, leave_out_nulls);
   leave_out_nulls(times);
-  return answers.read(columns);
+  return std::move(answers).read(columns);
 }
 
 }  // namespace millrace::partition

@@ -17,8 +17,9 @@ class DimensionIndex final : public Dimension {
   // Is told how many bytes something takes, and returns what that is to keep for as long as it lives.
   using Account = std::function<std::shared_ptr<void>(size_t bytes)>;
 
-  // What a base takes for each row, if the series is one integer and the other values are much repeated.
-  static constexpr size_t kRowBytesMin = 23;
+  // What a base takes for each row, apart from its valid_from, if the series is one integer and the other
+  // values are narrow.
+  static constexpr size_t kRowBytesMin = 18;
 
   // `key` ends with valid_from. `rows` are in any order. Unless they are few, this is not for the event loop.
   static BasePtr build(std::vector<uint32_t> key, const Batch& rows, const Account& account = nullptr);

@@ -6,6 +6,7 @@
 #include "column/kernels.h"
 #include "lsm/rows/keys.h"
 #include "partition/table/changes.h"
+#include "partition/table/hashed_rows.h"
 
 namespace millrace::partition {
 namespace {
@@ -23,10 +24,6 @@ Batch sorted_and_padded(const Batch& rows, std::span<const uint32_t> key) {
   all.append(rows.take(sorted_rows(rows, order)));
   all.append(nulls);
   return all.view();
-}
-
-Batch series_of(const Batch& rows, std::span<const uint32_t> key) {
-  return lsm::project(rows, key.first(key.size() - 1));
 }
 
 // Either may have columns that the other lacks.
@@ -80,6 +77,8 @@ SmallDimension::SmallDimension(const TableDef& table, const Batch& rows)
     if (series[row] == starts_.size()) starts_.push_back(row);
   }
   starts_.resize(series_.size() + 1, rows.rows);
+  nullable_.reserve(rows.columns.size());
+  for (const Column& column : rows.columns) nullable_.push_back(column.nulls.view().contains('\1'));
 }
 
 Batch SmallDimension::as_of(const Batch& keys, const Column& times,
@@ -89,18 +88,30 @@ Batch SmallDimension::as_of(const Batch& keys, const Column& times,
   if (no_row > 0) series_.find(keys, found);
   const int64_t* const since = valid_from().data();
   const std::span<const int64_t> at = times.as<int64_t>();
-  for (size_t row = 0; row < keys.rows; ++row) {
-    const uint32_t series = std::exchange(found[row], no_row);
-    if (series == kNone || times.is_null(row)) continue;
-    const int64_t* const first = since + starts_[series];
-    const int64_t* next = since + starts_[series + 1];
-    if (next[-1] > at[row]) next = std::upper_bound(first, next, at[row]);
-    if (next > first) found[row] = next - since - 1;
+  bool misses_any = false;
+  const uint32_t* const starts = starts_.data();
+  const char* const null_times = times.nulls.empty() ? nullptr : times.nulls.data();
+  for (size_t row = 0; uint32_t& place : found) {
+    const uint32_t series = place;
+    if (series == kNone || (null_times != nullptr && null_times[row] != 0)) [[unlikely]] {
+      place = no_row;
+      misses_any = true;
+    } else if (place = starts[series + 1] - 1; since[place] > at[row]) [[unlikely]] {
+      const int64_t* const next = std::upper_bound(since + starts[series], since + place, at[row]);
+      place = next > since + starts[series] ? next - since - 1 : no_row;
+      misses_any |= place == no_row;
+    }
+    ++row;
   }
   Batch joined{.rows = keys.rows};
   for (const auto& [number, type] : columns) {
-    Column column =
-        number < rows_.columns.size() ? rows_.columns[number].take(found) : Column::all_null(type, keys.rows);
+    if (number >= rows_.columns.size()) {
+      joined.columns.push_back(Column::all_null(type, keys.rows));
+      continue;
+    }
+    Column column = rows_.columns[number];
+    if (!misses_any && !nullable_[number]) column.nulls = {};
+    column = column.take(found);
     if (!column.nulls.view().contains('\1')) column.nulls = {};
     joined.columns.push_back(std::move(column));
   }

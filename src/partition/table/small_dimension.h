@@ -33,7 +33,8 @@ class SmallDimension : public Dimension {
   uint32_t valid_from_;
   Batch rows_;  // In the order of the primary key.
   expr::GroupTable series_;
-  Rows starts_;  // The first row of each series, and then the number of rows.
+  Rows starts_;                 // The first row of each series, and then the number of rows.
+  std::vector<bool> nullable_;  // Whether a column has NULL in a real row.
 };
 
 // A small dimension as views join it. Its digests tell whether two nodes have the same rows for some time.

@@ -4,7 +4,10 @@
 
 #include <random>
 
+#include "column/borrowed_row.h"
+#include "column/tests/random_column.h"
 #include "lsm/rows/keys.h"
+#include "partition/table/perfect_hash.h"
 
 namespace millrace::partition {
 namespace {
@@ -122,6 +125,54 @@ TEST_P(DimensionIndexTest, NullJoinsNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Series, DimensionIndexTest, testing::Values(TypeId::kInteger, TypeId::kText));
+
+// Some columns fit beside the key and the others do not, and a layer's rows have values that the base lacks.
+TEST(DimensionIndexValues, EveryTypeComesBackAsItWas) {
+  for (uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed);
+    const size_t count = 2 + random() % 600;
+    ColumnBuilder series({TypeId::kBigint});
+    ColumnBuilder times(kTime);
+    for (size_t row = 0; row < count; ++row) {
+      series.add(static_cast<int64_t>(row / (1 + seed % 3)) - 5);
+      times.add(static_cast<int64_t>(row * 1000 + random() % 1000) - 100'000);
+    }
+    Batch rows{{series.view(), times.view()}, count};
+    std::vector<DimensionColumn> columns{{1, kTime}};
+    for (size_t more = random() % 6; more > 0; --more) {
+      const Type type = kAllTypes[random() % std::size(kAllTypes)];
+      columns.emplace_back(rows.columns.size(), type);
+      rows.columns.push_back(random_column(random, type, count));
+    }
+    const size_t in_base = random() % 2 == 0 ? count - 1 : random() % count;
+    DimensionIndex::Layers layers;
+    DimensionIndex::add_change(layers, 0, {0, 1}, {}, rows.slice(in_base, count));
+    const Batch found = DimensionIndex(DimensionIndex::build({0, 1}, rows.slice(0, in_base)), layers)
+                            .as_of({{rows.columns[0]}, count}, rows.columns[1], columns);
+    for (size_t i = 0; i < columns.size(); ++i) {
+      for (size_t row = 0; row < count; ++row)
+        ASSERT_TRUE(Cell::of(found.columns[i], row) == Cell::of(rows.columns[i + 1], row)) << "seed " << seed;
+    }
+  }
+}
+
+TEST(PerfectHash, GivesEachWordAPlaceOfItsOwn) {
+  for (const uint64_t step : {uint64_t{1}, uint64_t{1} << 32, uint64_t{1'000'003}}) {
+    for (const size_t count : {0, 1, 2, 3, 17, 1000, 50'000}) {
+      std::vector<uint64_t> words(count);
+      for (size_t i = 0; i < count; ++i) words[i] = i * step;
+      const PerfectHash hash(words);
+      Rows places(count);
+      hash.places_of(words, places.data());
+      std::vector<bool> is_taken(hash.places());
+      for (size_t i = 0; i < count; ++i) {
+        ASSERT_EQ(places[i], hash.place_of(words[i]));
+        ASSERT_FALSE(is_taken.at(places[i]));
+        is_taken[places[i]] = true;
+      }
+    }
+  }
+}
 
 TEST(DimensionIndexSize, AMeterTakesAtMost24Bytes) {
   constexpr int64_t kMeters = 100'000;
