@@ -47,6 +47,17 @@ TimeRange extent_within(const SliceView& slice, size_t first, uint32_t time_colu
   return extent;
 }
 
+template <class T>
+bool has_any(const Column& values, const Column& wanted) {
+  return std::ranges::any_of(wanted.as<T>(), [all = values.as<T>()](T one) {
+    return vectorized([all, one] {
+      T found = 0;
+      for (const T value : all) found |= value == one;
+      return found != 0;
+    });
+  });
+}
+
 class SievingCursor : public Cursor, protected Block {
  public:
   SievingCursor(std::shared_ptr<const Scan> scan, TimeRange extent)
@@ -91,6 +102,10 @@ class SliceCursor final : public SievingCursor {
     if (end_ == stop_) return std::nullopt;
     begin_ = std::exchange(end_, std::min({slice_.rows.chunk_end(end_), end_ + scan_->rows_max, stop_}));
     if (end_ < stop_) prefetch_next();
+    if (lacks_wanted_keys()) {
+      had_rows_ = false;
+      return block_filter_.no_rows();
+    }
     if (rules().blanks())
       blank_rows_ = rules().among([this](uint32_t column) { return slice_.rows.read(column, begin_, end_); });
     Batch batch = block_filter_.read(*this, slice_.time);
@@ -99,6 +114,20 @@ class SliceCursor final : public SievingCursor {
   }
 
  private:
+  // Stands in for a component's index, for a scan of a few series. Few chunks have any of those.
+  bool lacks_wanted_keys() const {
+    constexpr size_t kValuesMax = 8;
+    return std::ranges::any_of(block_filter_.bounds(), [this](const Bound& bound) {
+      if (!bound.among || bound.among->size() > kValuesMax || bound.column >= slice_.rows.column_count())
+        return false;
+      const Layout layout = bound.among->type.layout();
+      if (layout != Layout::kInt32 && layout != Layout::kInt64) return false;
+      const Column values = slice_.rows.read(bound.column, begin_, end_);
+      return layout == Layout::kInt32 ? !has_any<int32_t>(values, *bound.among)
+                                      : !has_any<int64_t>(values, *bound.among);
+    });
+  }
+
   // Rows in memory are seldom in the processor's cache.
   void prefetch_next() const {
     for (const Bound& bound : block_filter_.bounds()) slice_.rows.prefetch(bound.column, end_);
@@ -116,7 +145,7 @@ class SliceCursor final : public SievingCursor {
 
   Rows hidden() override {
     if (!may_be_hidden_) return {};
-    if (!hidden_) hidden_.emplace(scan_->tombstones.recent, scan_->shape, extent_);
+    if (!hidden_) hidden_.emplace(scan_->tombstones.recent, scan_->shape, slice_, extent_);
     Rows rows = hidden_->among(slice_, begin_, end_);
     for (uint32_t& row : rows) row -= begin_;
     return rows;

@@ -200,12 +200,13 @@ uint64_t Tree::sift(const Arrival& arrival, RowSpan rows, std::span<Verdict> ver
   return impl_->store.generation();
 }
 
-void Tree::look_up(const Probe& probe, std::span<Finding> findings) {
+Position Tree::look_up(const Probe& probe, std::span<Finding> findings) {
   Contents& contents = impl_->caught_up();
   const auto times = probe.rows.columns[shape().time].as<int64_t>();
   const Bytes hashes = identity_hashes(probe.rows, shape().key, shape().time);
   std::map<uint64_t, Rows> by_search;
-  for (const uint32_t row : contents.memory().look_up(probe, hashes.as<uint32_t>(), findings)) {
+  const auto [for_disk, last_position] = contents.memory().look_up(probe, hashes.as<uint32_t>(), findings);
+  for (const uint32_t row : for_disk) {
     if (findings[row].searched != impl_->store.generation()) by_search[findings[row].searched].push_back(row);
   }
   contents.account_memory();
@@ -215,18 +216,22 @@ void Tree::look_up(const Probe& probe, std::span<Finding> findings) {
       findings[row].verdict = Verdict::kUnknown;
   }
   const ErasureRules& rules = *contents.memory().tombstones().view()->rules;
-  if (rules.empty()) return;
+  if (rules.empty()) return last_position;
   const auto read = [&](uint32_t column) { return probe.rows.columns[column]; };
   for (const uint32_t row : rules.among(read)) findings[row] = {};
   for (size_t row = 0; const Position erased_at : rules.whole_erasures_of(read)) {
     if (Finding& finding = findings[row++]; finding.last_tombstone < erased_at)
       finding.deleted_version = kNoVersion;
   }
+  return last_position;
 }
 
 Bytes Tree::correct(Position position, const Batch& added, const Batch& hidden) {
   if (added.rows + hidden.rows == 0) return {};
-  impl_->caught_up().append(position, {added, consecutive(added.rows), hidden});
+  Contents& contents = impl_->caught_up();
+  contents.memory().hide(position, hidden);
+  contents.memory().add(position, added, impl_->runtime.now());
+  contents.account_memory();
   return encode_corrections(added, hidden);
 }
 

@@ -56,10 +56,11 @@ class Tree {
   uint64_t sift(const Arrival& arrival, RowSpan rows, std::span<Verdict> verdicts) const;
   // Says what the tree holds for the keys of some rows, counting what is staged. `findings` are those of
   // Snapshot::find, however old, or else kAbsent. They become kUnknown where the disk must be searched again.
-  void look_up(const Probe& probe, std::span<Finding> findings);
+  // Returns the last position of a row in memory that has one of those keys, or zero.
+  Position look_up(const Probe& probe, std::span<Finding> findings);
   // Stages a tombstone for each key of `hidden`, which is as in LoggedRows, and the rows of `added`. Returns
   // them as admit() does. look_up() has just found a row for each hidden key, and for no other added one. No
-  // key is twice in either, and nothing else is staged under this position.
+  // key is twice in either, and what else is staged under this position is admitted rows with other keys.
   Bytes correct(Position position, const Batch& added, const Batch& hidden);
   // Stages an erasure, and returns it as admit() does. Nothing else is staged under this position, and no row
   // that its rules cover under any later one.

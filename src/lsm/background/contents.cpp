@@ -34,7 +34,7 @@ void append_unsaved(MemoryTable& memory, const Checkpoint& checkpoint, Position 
     return;
   }
   const Batch& batch = logged.batch;
-  if (position > checkpoint.through) memory.tombstones().stage(position, logged.hidden);
+  if (position > checkpoint.through) memory.hide(position, logged.hidden);
   if (batch.columns.size() > memory.shape().types.size()) memory.widen(types_of(batch));
   const auto times = batch.columns[memory.shape().time].as<int64_t>();
   memory.append(position, batch, unsaved_rows(checkpoint, position, times, std::move(logged.rows)), now);

@@ -44,7 +44,7 @@ bool can_stay_unsaved(const Slice& slice, const Components& records, const Tombs
 
 size_t drop_hidden(SliceView& slice, const std::shared_ptr<const TombstoneView>& tombstones,
                    const Shape& shape) {
-  slice.dropped = HiddenInSlice(tombstones, shape, slice.time).among(slice, 0, slice.size());
+  slice.dropped = HiddenInSlice(tombstones, shape, slice, slice.time).among(slice, 0, slice.size());
   return slice.dropped.size();
 }
 

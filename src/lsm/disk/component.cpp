@@ -76,6 +76,12 @@ Component::~Component() {
   if (!in_manifest) folder->discard(info.file);
 }
 
+const Batch& Component::key_range() const {
+  std::call_once(key_range_decoded_,
+                 [this] { key_range_ = from_bytes<Batch>(Bytes::copy_of(info.key_range)); });
+  return key_range_;
+}
+
 Error Component::report_damage(const Error& cause) const {
   Error error(sqlstate::kDamaged, "{} is damaged: {}", Folder::name_of(info.file), cause.message());
   failed_check = true;
@@ -132,7 +138,8 @@ Bytes ComponentReader::column_bytes(const Index& page, size_t block, uint32_t co
 template <class Decode>
 auto ComponentReader::checked(const Bytes& bytes, Location location, Decode decode) const {
   try {
-    if (checksum(bytes.view()) != location.checksum) {
+    // Fresh bytes are those of which the checksum was made, and have never been on the disk.
+    if (!fresh_ && checksum(bytes.view()) != location.checksum) {
       throw Error(sqlstate::kDamaged, "the block at byte {} fails its checksum", location.offset);
     }
     return decode(bytes);
@@ -172,6 +179,13 @@ EncodedColumn ComponentReader::open(const Index& page, size_t block, uint32_t co
   if (column >= page.zones.columns.size()) return EncodedColumn(Column::all_null(type, page.rows[block]));
   return checked(column_bytes(page, block, column), location_of(page, block, column),
                  [&](const Bytes& bytes) { return EncodedColumn(type, page.rows[block], bytes); });
+}
+
+EncodedCells ComponentReader::open_cells(const Index& page, size_t block, uint32_t column) {
+  return checked(column_bytes(page, block, column), location_of(page, block, column),
+                 [&](const Bytes& bytes) {
+                   return EncodedCells(page.zones.columns[column].type, page.rows[block], bytes);
+                 });
 }
 
 EncodedColumn ComponentReader::open_at(Location location, Type type, size_t rows, Held& held, size_t bytes) {

@@ -1,6 +1,7 @@
 // An immutable file of rows, sorted by key and stored as blocks of encoded columns.
 #pragma once
 
+#include "column/encoded_cells.h"
 #include "column/encoding.h"
 #include "lsm/disk/folder.h"
 #include "lsm/disk/index.h"
@@ -22,6 +23,9 @@ struct Component {
   // Orders the components of a tree.
   std::pair<TimeRange, uint64_t> place() const { return {info.extent, info.file}; }
 
+  // Its first and its last key, with the sort columns.
+  const Batch& key_range() const;
+
   // Tells the tree, and returns the error for a reader.
   Error report_damage(const Error& cause) const;
   [[noreturn]] void fail_check(const Error& cause) const { throw report_damage(cause); }
@@ -34,9 +38,15 @@ struct Component {
   mutable std::atomic<bool> failed_check = false;
   // Those that were looked for in its blocks, since it was last weighed whether it needs a search aid.
   mutable std::atomic<uint64_t> keys_sought = 0;
+  mutable std::atomic<uint64_t> keys_found = 0;  // Of those.
+  mutable std::atomic<bool> awaits_filter = false;
   mutable std::atomic<bool> needs_bloom = false;       // KeyFilter::by_series() has been tried in vain.
   mutable std::atomic<Position> passed_by_sweep = 0;   // The last one that found nothing to take out of it.
   mutable std::atomic<bool> gains_no_summary = false;  // So has a summary of a sample.
+
+ private:
+  mutable std::once_flag key_range_decoded_;
+  mutable Batch key_range_;
 };
 
 using ComponentPtr = std::shared_ptr<const Component>;
@@ -75,6 +85,8 @@ class ComponentReader {
 
   // One column of a block. If it was added to the tree later, it is all NULL.
   EncodedColumn open(const Index& page, size_t block, uint32_t column, Type type);
+  // For a few rows of a column that the block has.
+  EncodedCells open_cells(const Index& page, size_t block, uint32_t column);
   Column read_field(const Index& page, size_t block, uint32_t column, const FieldPick& pick);
   // Says that a column which is read from now on will be wanted of the page's blocks before `end` too.
   void read_ahead_to(size_t end) { ahead_end_ = end; }

@@ -86,11 +86,7 @@ class Admission {
 
   // If `row` has the key of the other row, gives it its verdict.
   bool compare(uint32_t row, const Slice& slice, size_t held) {
-    if (const size_t filled = slice.rows().size(); held < filled) {
-      slice.rows().load(held, held_);
-    } else {
-      waiting_.load(slice.awaited()[held - filled], shape_.types, held_);
-    }
+    waiting_.load(slice, held, shape_.types, held_);
     return compare_with_held(row);
   }
 

@@ -1,5 +1,6 @@
 #include "lsm/memory/memory_table.h"
 
+#include "column/frame_writer.h"
 #include "column/prefetch.h"
 #include "lsm/rows/findings.h"
 
@@ -186,40 +187,45 @@ Bytes MemoryTable::admit(Position position, Offered& offered, Instant now) {
   return entry.logged;
 }
 
-std::optional<uint32_t> MemoryTable::last_with_key(Slice& slice, const Batch& rows, size_t row, uint32_t hash,
+// `keys` begins with the sort columns. Leaves the row that it finds in `scratch`.
+std::optional<uint32_t> MemoryTable::last_with_key(Slice& slice, const Batch& keys, size_t row, uint32_t hash,
                                                    BorrowedRow& scratch) {
   ensure_identity(slice, 0);
   Rows alike;
-  slice.identity()->find(rows.columns[shape_.time].as<int64_t>()[row], hash, [&](uint32_t held) {
+  slice.identity()->find(keys.columns[order_.size() - 1].as<int64_t>()[row], hash, [&](uint32_t held) {
     if (held != IdentitySet::kElsewhere) alike.push_back(held);
     return false;
   });
   std::ranges::sort(alike, std::greater());
   for (const uint32_t held : alike) {
-    slice.rows().load(held, scratch);
+    waiting_.load(slice, held, shape_.types, scratch);
     const Batch& record = scratch.as_batch(shape_.types);
-    const auto is_equal = [&](uint32_t i) {
-      return compare_values(rows.columns[i], row, record.columns[i], 0) == 0;
+    const auto is_equal = [&](size_t i) {
+      return compare_values(keys.columns[i], row, record.columns[order_[i]], 0) == 0;
     };
-    if (std::ranges::all_of(shape_.key, is_equal)) return held;
+    if (std::ranges::all_of(std::views::iota(size_t{0}, order_.size()), is_equal)) return held;
   }
   return std::nullopt;
 }
 
-Rows MemoryTable::look_up(const Probe& probe, std::span<const uint32_t> hashes, std::span<Finding> findings) {
-  fill_slices();
-  const Batch keys = project(probe.rows, shape_.order());
+MemoryTable::LookedUp MemoryTable::look_up(const Probe& probe, std::span<const uint32_t> hashes,
+                                           std::span<Finding> findings) {
+  const Batch keys = project(probe.rows, order_);
   const auto times = keys.columns.back().as<int64_t>();
   FindingWriter writer(shape_, probe, findings);
   BorrowedRow record;
   Rows others;
+  Position last_position = 0;
   for (uint32_t row = 0; row < keys.rows; ++row) {
     const Tombstone tombstone =
         tombstones_.may_have(times[row], hashes[row]) ? tombstones_.latest({&keys, row}) : Tombstone();
     const auto is_visible_in = [&](Slice* slice) {
       const auto held =
-          slice != nullptr ? last_with_key(*slice, probe.rows, row, hashes[row], record) : std::nullopt;
-      return held && tombstones_.view()->position_of_row(slice->position_of(*held)) >= tombstone.position;
+          slice != nullptr ? last_with_key(*slice, keys, row, hashes[row], record) : std::nullopt;
+      if (!held) return false;
+      const Position position = slice->position_of(*held);
+      last_position = std::max(last_position, position);
+      return tombstones_.view()->position_of_row(position) >= tombstone.position;
     };
     if (is_visible_in(slice_at(timestamp(times[row]))) || is_visible_in(&strays_)) {
       writer.note_held(row, record.as_batch(shape_.types), 0, tombstone.position);
@@ -231,7 +237,48 @@ Rows MemoryTable::look_up(const Probe& probe, std::span<const uint32_t> hashes, 
     others.push_back(row);
     if (findings[row].verdict != Verdict::kUnknown) writer.note_tombstone(row, tombstone);
   }
-  return others;
+  return {std::move(others), last_position};
+}
+
+void MemoryTable::hide(Position position, const Batch& hidden) {
+  if (hidden.rows == 0) return;
+  tombstones_.stage(position, hidden);
+  const auto times = hidden.columns[order_.size() - 1].as<int64_t>();
+  const Bytes hashes = identity_hashes(hidden, consecutive(order_.size()), order_.size() - 1);
+  BorrowedRow record;
+  for (size_t row = 0; row < hidden.rows; ++row) {
+    for (Slice* slice : {slice_at(timestamp(times[row])), &strays_}) {
+      if (slice == nullptr || !slice->knows_hidden() || slice->size() == 0) continue;
+      if (slice->identity() == nullptr) {
+        slice->forget_hidden();
+      } else if (const auto held = last_with_key(*slice, hidden, row, hashes.as<uint32_t>()[row], record)) {
+        invariant(slice->position_of(*held) < position, "a tombstone is later than the row that it hides");
+        slice->hide(position, *held);
+      }
+    }
+  }
+}
+
+void MemoryTable::add(Position position, const Batch& batch, Instant now) {
+  if (batch.rows == 0) return;
+  widen(types_of(batch));
+  const auto times = batch.columns[shape_.time].as<int64_t>();
+  const Rows rows = consecutive(batch.rows);
+  std::vector<Route> routes = route(position, times, rows, {});
+  std::erase_if(routes, [](const Route& route) { return route.rows.empty(); });
+  for (const Route& route : routes) ensure_identity(*route.slice, route.rows.size());
+  const Bytes hashes = identity_hashes(batch, shape_.key, shape_.time);
+  for (Route& route : routes) {
+    for (size_t number = route.slice->size(); uint32_t& row : route.rows) {
+      route.slice->identity()->add(times[row], hashes.as<uint32_t>()[row], number++);
+      row += waiting_.rows();
+    }
+    route.slice->announce(position, route.rows);
+    touch(route, now);
+  }
+  Buffer frame;
+  FrameWriter(batch).write(rows, frame);
+  waiting_.add({frame.share(), {RowFrame(frame.view())}});
 }
 
 void MemoryTable::fill_slices() {
@@ -244,16 +291,8 @@ void MemoryTable::fill_slices() {
 void MemoryTable::append(Position position, const Batch& batch, RowSpan rows, Instant now) {
   fill_slices();
   const auto times = batch.columns[shape_.time].as<int64_t>();
-  Bytes hashes;
   for (const Route& route : route(position, times, rows, {})) {
-    // A leader has identity sets, and would otherwise build them again after each correction.
-    const bool enters = route.slice->has_identity_for(route.rows.size());
-    if (enters) {
-      if (hashes.empty()) hashes = identity_hashes(batch, shape_.key, shape_.time);
-      for (size_t number = route.slice->size(); const uint32_t row : route.rows)
-        route.slice->identity()->add(times[row], hashes.as<uint32_t>()[row], number++);
-    }
-    route.slice->append(position, batch, route.rows, enters);
+    route.slice->append(position, batch, route.rows);
     touch(route, now);
   }
 }

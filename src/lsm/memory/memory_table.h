@@ -41,9 +41,17 @@ class MemoryTable {
   // Corrects the verdicts of rows whose key is held, stages those that remain kInserted, and returns them as
   // they are to be logged.
   Bytes admit(Position position, Offered& offered, Instant now);
-  // Brings the findings up to date with what is in memory, staged or not. Returns the rows whose findings the
-  // disk may add to. `hashes` are their identity_hashes().
-  Rows look_up(const Probe& probe, std::span<const uint32_t> hashes, std::span<Finding> findings);
+  struct LookedUp {
+    Rows for_disk;               // The rows whose findings it may add to.
+    Position last_position = 0;  // Of the rows that were found.
+  };
+  // Brings the findings up to date with what is in memory, staged or not. `hashes` are the rows'
+  // identity_hashes().
+  LookedUp look_up(const Probe& probe, std::span<const uint32_t> hashes, std::span<Finding> findings);
+  // Stages tombstones. `hidden` is as in LoggedRows.
+  void hide(Position position, const Batch& hidden);
+  // Stages a leader's rows unchecked. They wait for the slices, as admitted ones do.
+  void add(Position position, const Batch& batch, Instant now);
   // The rest are as in Tree. `rows` ascend.
   void append(Position position, const Batch& batch, RowSpan rows, Instant now);
   void commit(Position position, const Commit& preceding);
@@ -67,10 +75,11 @@ class MemoryTable {
   bool open_ripe_slices();
   void touch(const Route& route, Instant now) const;
   void ensure_identity(Slice& slice, size_t more);
-  std::optional<uint32_t> last_with_key(Slice& slice, const Batch& rows, size_t row, uint32_t hash,
+  std::optional<uint32_t> last_with_key(Slice& slice, const Batch& keys, size_t row, uint32_t hash,
                                         BorrowedRow& scratch);
 
   Shape shape_;
+  std::vector<uint32_t> order_ = shape_.order();
   size_t row_bytes_;  // What a waiting row will take as it is filled in.
   Tuning tuning_;     // A copy, since a worker may fill a table that outlives its tree.
   Slices slices_;

@@ -88,12 +88,23 @@ Tombstone RecentTombstones::latest(KeyAt key) const {
 
 void RecentTombstones::enter(const TombstoneRun& run) {
   const Bytes hashes = run.hashes();
-  for (const uint32_t hash : hashes.as<uint32_t>()) hashes_.insert(hash);
+  if (!sieve_ || sieve_->room() < hashes_.size() + run.size()) make_sieve(hashes_.size() + run.size());
+  for (const uint32_t hash : hashes.as<uint32_t>()) {
+    hashes_.insert(hash);
+    sieve_->add(hash);
+  }
   end_ = std::max(end_, extent_of(run.times()).end);
 }
 
+// Earlier views keep the one that has their tombstones.
+void RecentTombstones::make_sieve(size_t hashes) {
+  sieve_ = std::make_shared<TombstoneSieve>(hashes);
+  for (const uint32_t hash : hashes_) sieve_->add(hash);
+}
+
 void RecentTombstones::weigh() {
-  memory_bytes_ = hashes_.bucket_count() * (sizeof(uint32_t) + 1) + view_->rules->memory_bytes();
+  memory_bytes_ = hashes_.bucket_count() * (sizeof(uint32_t) + 1) + view_->rules->memory_bytes() +
+                  (sieve_ ? sieve_->memory_bytes() : 0);
   for (const auto* runs : {&view_->runs, &std::as_const(staged_)}) {
     for (const TombstoneRun& run : *runs) memory_bytes_ += run.rows().memory_bytes();
   }
@@ -147,6 +158,7 @@ void RecentTombstones::commit(Position position) {
     add_run(std::move(run), *view);
   }
   staged_.erase(staged_.begin(), end);
+  view->sieve = sieve_;
   view_ = std::move(view);
   weigh();
 }
@@ -174,6 +186,7 @@ void RecentTombstones::discard_staged() {
 
 void RecentTombstones::enter_all() {
   hashes_ = boost::unordered_flat_set<uint32_t>();
+  sieve_ = nullptr;
   end_ = kBeginningOfTime;
   for (const auto* runs : {&view_->runs, &std::as_const(staged_)}) {
     for (const TombstoneRun& run : *runs) enter(run);
@@ -182,10 +195,16 @@ void RecentTombstones::enter_all() {
 }
 
 HiddenInSlice::HiddenInSlice(std::shared_ptr<const TombstoneView> tombstones, const Shape& shape,
-                             TimeRange time)
+                             const SliceView& slice, TimeRange time)
     : tombstones_(std::move(tombstones)),
       order_(shape.order()),
       has_rules_(!tombstones_->rules->blanks() && tombstones_->rules->may_cover(time)) {
+  if (slice.hidden) {
+    noted_.resize(slice.hidden->empty() ? 0 : slice.size() / kMaskRows + 1);
+    for (const uint32_t row : slice.hidden->as<uint32_t>())
+      noted_[row / kMaskRows] |= uint64_t{1} << row % kMaskRows;
+    return;
+  }
   for (uint32_t number = 0; number < tombstones_->runs.size(); ++number) {
     const TombstoneRun& run = tombstones_->runs[number];
     const Rows within = rows_within(run.times(), time);
@@ -207,7 +226,18 @@ Rows HiddenInSlice::among(const SliceView& slice, size_t begin, size_t end) cons
     const auto read = [&](uint32_t column) { return slice.rows.read(column, first, last); };
     for (const uint32_t row : tombstones_->rules->among(read)) erased.push_back(first + row);
   }
-  return union_of(with_tombstones(slice, begin, end), erased);
+  return union_of(noted_.empty() ? with_tombstones(slice, begin, end) : noted(begin, end), erased);
+}
+
+Rows HiddenInSlice::noted(size_t begin, size_t end) const {
+  Rows hidden;
+  for (size_t word = begin / kMaskRows; word * kMaskRows < end; ++word) {
+    for (uint64_t bits = noted_[word]; bits != 0; bits &= bits - 1) {
+      const size_t row = word * kMaskRows + std::countr_zero(bits);
+      if (row >= begin && row < end) hidden.push_back(row);
+    }
+  }
+  return hidden;
 }
 
 Rows HiddenInSlice::with_tombstones(const SliceView& slice, size_t begin, size_t end) const {

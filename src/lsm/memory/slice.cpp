@@ -23,8 +23,8 @@ Position Slice::position_of(size_t row) const {
 }
 
 size_t Slice::memory_bytes() const {
-  return rows_.memory_bytes() + marks_.capacity() + awaited_.capacity() * sizeof(uint32_t) +
-         (identity_ ? identity_->memory_bytes() : 0);
+  return rows_.memory_bytes() + marks_.capacity() + hidden_.capacity() +
+         awaited_.capacity() * sizeof(uint32_t) + (identity_ ? identity_->memory_bytes() : 0);
 }
 
 void Slice::mark(Position position, size_t rows) {
@@ -47,14 +47,28 @@ void Slice::fill(const Batch& waiting) {
   awaited_.size() < awaited_.capacity() / 4 ? void(awaited_ = Rows()) : awaited_.clear();
 }
 
-void Slice::append(Position position, const Batch& batch, RowSpan rows, bool has_entered) {
+void Slice::append(Position position, const Batch& batch, RowSpan rows) {
   if (rows.empty()) return;
   mark(position, rows.size());
   rows_.append(batch, rows, committed_);
-  if (!has_entered) identity_.reset();
+  identity_.reset();
+  forget_hidden();  // In a replay, the rows' tombstones may have come before them.
+}
+
+void Slice::hide(Position position, uint32_t row) {
+  if (knows_hidden_) staged_hidden_.emplace_back(position, row);
+}
+
+void Slice::forget_hidden() {
+  knows_hidden_ = false;
+  hidden_ = {};
+  staged_hidden_.clear();
 }
 
 void Slice::commit(Position position, const Commit& preceding) {
+  auto staged = staged_hidden_.begin();
+  for (; staged != staged_hidden_.end() && staged->first <= position; ++staged) hidden_.put(staged->second);
+  staged_hidden_.erase(staged_hidden_.begin(), staged);
   if (committed_ == size_ || (committed_marks_ == 0 && first_position() > position)) return;
   if (committed_marks_ == 0) preceding_ = preceding;
   if (last_position_ <= position) {  // As is usual. The marks need not be fetched.
@@ -73,12 +87,14 @@ void Slice::after_removal() {
 }
 
 void Slice::discard_staged() {
+  staged_hidden_.clear();
   rows_.truncate(committed_);
   marks_.truncate(committed_marks_ * sizeof(Mark));
   after_removal();
 }
 
 void Slice::retain(Rows rows, size_t rest, const Commit& preceding) {
+  forget_hidden();
   for (size_t row = rest; row < size(); ++row) rows.push_back(row);
   const PackedRows old_rows = std::exchange(rows_, PackedRows(rows_.types(), rows_.chunk_rows()));
   const PackedRows::View from = old_rows.view(size());
@@ -109,6 +125,7 @@ void Slice::absorb(const Slice& other, size_t first) {
     size_t end;
   };
   const PackedRows old_rows = std::exchange(rows_, PackedRows(rows_.types(), rows_.chunk_rows()));
+  forget_hidden();
   const PackedRows::View own = old_rows.view(size());
   const PackedRows::View theirs = other.rows_.view(other.size());
   const size_t committed = committed_ + other.committed_ - first;
@@ -142,7 +159,7 @@ void Slice::absorb(const Slice& other, size_t first) {
 SliceView Slice::view() const {
   invariant(rows_.size() == size_, "a slice is filled in before it is read");
   return {time_, rows_.view(committed_), marks_.share().slice(0, committed_marks_ * sizeof(Mark)),
-          rows_.memory_bytes()};
+          rows_.memory_bytes(), knows_hidden_ ? std::optional(hidden_.share()) : std::nullopt};
 }
 
 void Slice::build_identity(const Shape& shape, const Slice& strays, size_t more) {

@@ -19,6 +19,8 @@ struct SliceView {
   PackedRows::View rows;
   Bytes marks;
   size_t memory_bytes = 0;
+  // The numbers of those that tombstones hide, in no order, if the slice knows them all.
+  std::optional<Bytes> hidden;
   Rows dropped;  // For a flush to fill in: those that it leaves out, in order.
 
   size_t size() const { return rows.size(); }
@@ -53,9 +55,13 @@ class Slice {
   RowSpan awaited() const { return awaited_; }
   // Given all the waiting rows.
   void fill(const Batch& waiting);
-  // Stages rows unchecked. None may be awaited. It drops the identity set, unless the caller `has_entered`
-  // them.
-  void append(Position position, const Batch& batch, RowSpan rows, bool has_entered = false);
+  // Stages rows unchecked. None may be awaited. It drops the identity set.
+  void append(Position position, const Batch& batch, RowSpan rows);
+  // Notes that a tombstone which is staged under `position` hides an earlier row. That spares scans the
+  // hashing of all keys, for as long as every row has been announced and every such tombstone noted.
+  void hide(Position position, uint32_t row);
+  bool knows_hidden() const { return knows_hidden_; }
+  void forget_hidden();
   void commit(Position position, const Commit& preceding);
   // Packs the rows that are both filled in and committed.
   void pack() { rows_.settle(std::min(committed_, rows_.size())); }
@@ -101,6 +107,9 @@ class Slice {
   Buffer marks_;
   size_t committed_marks_ = 0;
   Rows awaited_;
+  bool knows_hidden_ = true;
+  Buffer hidden_;  // Committed.
+  std::vector<std::pair<Position, uint32_t>> staged_hidden_;
   std::optional<IdentitySet> identity_;
   size_t expected_rows_;
   PackedRows rows_;

@@ -22,7 +22,11 @@ void WaitingFrames::prefetch(size_t row) const {
   millrace::prefetch(bytes.data(), bytes.size());
 }
 
-void WaitingFrames::load(size_t row, std::span<const Type> types, BorrowedRow& out) const {
+void WaitingFrames::load(const Slice& slice, size_t row, std::span<const Type> types,
+                         BorrowedRow& out) const {
+  const size_t filled = slice.rows().size();
+  if (row < filled) return slice.rows().load(row, out);
+  row = slice.awaited()[row - filled];
   const size_t frame = frame_of(row);
   frames_[frame].load(row - starts_[frame], types, out);
 }

@@ -4,6 +4,7 @@
 // as they were logged, and are then unpacked in one go.
 #pragma once
 
+#include "lsm/memory/slice.h"
 #include "lsm/rows/logged_rows.h"
 
 namespace millrace::lsm {
@@ -17,7 +18,8 @@ class WaitingFrames {
 
   void add(const FramedRows& entry);
   void prefetch(size_t row) const;
-  void load(size_t row, std::span<const Type> types, BorrowedRow& out) const;
+  // A row of a slice, whether that still awaits it or not.
+  void load(const Slice& slice, size_t row, std::span<const Type> types, BorrowedRow& out) const;
   // Leaves none.
   Batch take_all(std::span<const Type> types);
 

@@ -1,4 +1,5 @@
 // Searching components for keys.
+#include "base/unexpected.h"
 #include "lsm/disk/excerpt.h"
 #include "lsm/disk/key_filter.h"
 #include "lsm/read/snapshot_state.h"
@@ -17,6 +18,7 @@ struct Sought {
   FindingWriter& writer;
   Position tombstones_applied = 0;  // By the component that is being searched.
   Bytes hashes;                     // Of `keys`, once a filter has needed them.
+  size_t keys_read = 0;             // That no aid could answer, once for each component.
 
   std::span<const int64_t> times() const { return keys.columns.back().as<int64_t>(); }
 
@@ -27,11 +29,59 @@ struct Sought {
   }
 };
 
+// One block, of which only the values that are compared get decoded. A column is read when it is first
+// needed.
+class BlockCells {
+ public:
+  BlockCells(ComponentReader& reader, const Index& page, size_t block)
+      : reader_(reader), page_(page), block_(block), columns_(page.zones.columns.size()) {}
+
+  // As compare_keys(). `order` has the block's sort columns.
+  int compare(std::span<const uint32_t> order, size_t row, const Batch& keys, size_t key) {
+    for (size_t i = 0; i < order.size(); ++i) {
+      const Cell cell = at(order[i], row);
+      const Column& sought = keys.columns[i];
+      if (sought.type.layout() == Layout::kInt64) {
+        const auto stored = static_cast<int64_t>(cell.slot);
+        if (stored != sought.as<int64_t>()[key]) return stored < sought.as<int64_t>()[key] ? -1 : 1;
+        continue;
+      }
+      record_.cells.assign(1, cell);
+      const int sign = compare_values(record_.as_batch({&sought.type, 1}).columns[0], 0, sought, key);
+      if (sign != 0) return sign;
+    }
+    return 0;
+  }
+
+  // Valid until the next call.
+  const Batch& load(size_t row, std::span<const Type> types) {
+    record_.cells.resize(std::min(columns_.size(), types.size()));
+    for (uint32_t column = 0; Cell& cell : record_.cells) cell = at(column++, row);
+    return record_.as_batch(types);
+  }
+
+ private:
+  Cell at(uint32_t column, size_t row) {
+    if (!columns_[column])
+      columns_[column] = std::make_unique<EncodedCells>(reader_.open_cells(page_, block_, column));
+    return columns_[column]->at(row);
+  }
+
+  ComponentReader& reader_;
+  const Index& page_;
+  size_t block_;
+  std::vector<std::unique_ptr<EncodedCells>> columns_;
+  BorrowedRow record_;
+};
+
 // Joins sought keys with one component's. Both are in order, so each page and block is read once.
 class BlockSearch {
  public:
   BlockSearch(const ComponentPtr& component, std::span<const uint32_t> order, const Sought& sought)
-      : reader_(component), order_(order), sought_(sought) {}
+      : reader_(component),
+        order_(order),
+        sought_(sought),
+        keys_worth_decoding_(std::max<size_t>(component->folder->storage().tuning.block_rows / 256, 4)) {}
 
   // The keys are within the component's range. Returns how many it has.
   size_t run(RowSpan keys) && {
@@ -45,9 +95,6 @@ class BlockSearch {
   }
 
  private:
-  // With fewer matches in a block, decoding all of it costs more than reading just their values.
-  static constexpr size_t kMatchesWorthDecoding = 4;
-
   struct Match {
     uint32_t key;
     uint32_t row;
@@ -73,10 +120,25 @@ class BlockSearch {
     const auto times = sought_.times();
     if (std::ranges::none_of(keys, [&](uint32_t key) { return extent.contains(timestamp(times[key])); }))
       return;
-    // Scattered keys seldom come back to a block, and caching theirs would push out the indexes.
-    const auto read = [&, is_busy = keys.size() >= kMatchesWorthDecoding](uint32_t column) {
-      return is_busy ? *reader_.read_cached(page, block, column) : reader_.read(page, block, column);
-    };
+    keys.size() < keys_worth_decoding_ ? look_up_each(page, block, keys) : join(page, block, keys);
+  }
+
+  void look_up_each(const Index& page, size_t block, RowSpan keys) {
+    BlockCells cells(reader_, page, block);
+    for (size_t row = 0; const uint32_t key : keys) {
+      const auto rest = std::views::iota(row, size_t{page.rows[block]});
+      const auto compare = [&](size_t at) { return cells.compare(order_, at, sought_.keys, key); };
+      row += std::ranges::partition_point(rest, [&](size_t at) { return compare(at) < 0; }) - rest.begin();
+      if (row == page.rows[block]) return;
+      if (compare(row) != 0) continue;
+      ++found_;
+      sought_.judge(key, cells.load(row, sought_.shape.types), 0);
+    }
+  }
+
+  // Unlike scattered keys, these are likely to come back to the block.
+  void join(const Index& page, size_t block, RowSpan keys) {
+    const auto read = [&](uint32_t column) { return *reader_.read_cached(page, block, column); };
     Batch stored{.columns = {read(order_[0])}, .rows = page.rows[block]};
     // The other columns are not read for keys whose first value the block lacks.
     const auto may_be_there = [&](uint32_t key) {
@@ -102,29 +164,19 @@ class BlockSearch {
   }
 
   void compare(const Index& page, size_t block, const Batch& keys) {
-    std::vector<EncodedColumn> columns;
+    Batch stored{.rows = keys.rows};
     for (uint32_t column = 0; column < page.zones.columns.size(); ++column) {
       const size_t in_key = std::ranges::find(order_, column) - order_.begin();
-      columns.push_back(in_key < order_.size()
-                            ? EncodedColumn(keys.columns[in_key])
-                            : reader_.open(page, block, column, page.zones.columns[column].type));
+      stored.columns.push_back(in_key < order_.size() ? keys.columns[in_key]
+                                                      : reader_.read(page, block, column));
     }
-    const auto slice = [&](size_t begin, size_t end) {
-      Batch rows{.rows = end - begin};
-      for (const EncodedColumn& column : columns) rows.columns.push_back(column.slice(begin, end));
-      return rows;
-    };
-    if (matches_.size() < kMatchesWorthDecoding) {
-      for (const Match match : matches_) sought_.judge(match.key, slice(match.row, match.row + 1), 0);
-    } else {
-      const Batch stored = slice(0, keys.rows);
-      for (const Match match : matches_) sought_.judge(match.key, stored, match.row);
-    }
+    for (const Match match : matches_) sought_.judge(match.key, stored, match.row);
   }
 
   ComponentReader reader_;
   std::span<const uint32_t> order_;
   const Sought& sought_;
+  size_t keys_worth_decoding_;  // A block whole.
   std::vector<Match> matches_;  // In one block.
   size_t found_ = 0;
 };
@@ -152,6 +204,43 @@ void search_excerpt(const Excerpt& excerpt, const Sought& sought, Rows keys) {
   for (size_t i = 0; i < found; ++i) sought.judge(keys[i], stored, i);
 }
 
+// A filter by series that lets many new keys through gives way to a Bloom filter. Null if none fits.
+KeyFilter::Pointer add_filter(const ComponentPtr& component, const Shape& shape) {
+  Storage& storage = component->folder->storage();
+  const size_t bytes_max = storage.search_aids.bytes_max() / 4;
+  KeyFilter::Pointer filter;
+  if (!KeyFilter::of(*component) && !component->needs_bloom) {
+    filter = KeyFilter::by_series(component, shape, bytes_max);
+    component->needs_bloom = !filter;
+  }
+  if (!filter && component->info.rows * KeyFilter::kBloomBytesPerKey <= bytes_max)
+    filter = KeyFilter::bloom(component, shape);
+  if (!filter) return nullptr;
+  ++storage.runtime.metrics()["lsm_filters_total"];
+  storage.search_aids.forget(KeyFilter::place_of(*component));
+  storage.search_aids.put_shared(KeyFilter::place_of(*component), filter);
+  component->keys_sought = component->keys_found = 0;
+  return filter;
+}
+
+void add_filter_later(const ComponentPtr& component, const Shape& shape) {
+  if (component->awaits_filter.exchange(true)) return;
+  auto add = [weak = std::weak_ptr(component), shape] {
+    const ComponentPtr component = weak.lock();
+    if (!component) return;
+    try {
+      add_filter(component, shape);
+    } catch (const Error& error) {
+      // The searches go on without it, and the tree has been told of any damage.
+      note_if_unexpected(component->folder->storage().runtime.metrics(), error,
+                         {sqlstate::kDamaged, sqlstate::kIo});
+    }
+    component->awaits_filter = false;
+  };
+  Runtime& runtime = component->folder->storage().runtime;
+  runtime.post([&runtime, add = std::move(add)] { runtime.submit(Priority::kScan, add, [] {}); });
+}
+
 // Searches one component in the cheapest way that is at hand. When looking in its blocks has cost as much as
 // reading them all, it is read to make an aid: a filter if the keys are mostly new, and otherwise an excerpt.
 class Search {
@@ -168,26 +257,28 @@ class Search {
     if (keys_.empty()) return;
     const auto filter = KeyFilter::of(*component_);
     if (filter) use(*filter);
+    if (keys_.empty()) return;
     if (const auto excerpt = aids_.find<Excerpt>(Excerpt::place_of(*component_))) use(*excerpt);
-    component_->keys_sought += keys_.size();
     if (!keys_.empty() && has_paid_for_an_aid()) {
-      component_->keys_sought = 0;
-      const bool has_filtered =
-          (!filter || !filter->is_bloom()) && are_mostly_new() && make_filter(filter != nullptr);
-      if (!has_filtered) make_excerpt();
+      const bool needs_filter = (!filter || !filter->is_bloom()) && are_mostly_new();
+      component_->keys_sought = component_->keys_found = 0;
+      if (!needs_filter || !make_filter()) make_excerpt();
     }
-    storage_.runtime.metrics()["lsm_keys_read_total"] += keys_.size();
-    BlockSearch(component_, order_, sought_).run(keys_);
+    component_->keys_sought += keys_.size();
+    component_->keys_found += BlockSearch(component_, order_, sought_).run(keys_);
+    sought_.keys_read += keys_.size();
   }
 
  private:
   static constexpr size_t kSampledKeys = 8;
+  // The keys of so many blocks are read in about a millisecond.
+  static constexpr size_t kQuickBlocks = 16;
 
   // If aids that are in use would have to go, it takes far more. Or they would be made in turn without end.
   bool has_paid_for_an_aid() const {
     constexpr uint64_t kPriceIfBusy = 32;
     const uint64_t rows = component_->info.rows;
-    const uint64_t paid = component_->keys_sought * storage_.tuning.block_rows;
+    const uint64_t paid = (component_->keys_sought + keys_.size()) * storage_.tuning.block_rows;
     return paid > rows * kPriceIfBusy ||
            (paid > rows && !aids_.is_too_busy_for(std::min(rows, aids_.bytes_max() / 4)));
   }
@@ -206,27 +297,22 @@ class Search {
   }
 
   bool are_mostly_new() const {
+    if (const uint64_t sought = component_->keys_sought; sought > keys_.size())
+      return 2 * component_->keys_found < sought;
     Rows sample;
     for (size_t i = 0; i < keys_.size(); i += keys_.size() / kSampledKeys + 1) sample.push_back(keys_[i]);
     return 2 * BlockSearch(component_, order_, sought_).run(sample) < sample.size();
   }
 
-  // A filter by series that lets many new keys through gives way to a Bloom filter. Returns whether one fits.
-  bool make_filter(bool has_one_by_series) {
-    const size_t bytes_max = aids_.bytes_max() / 4;
-    KeyFilter::Pointer filter;
-    if (!has_one_by_series && !component_->needs_bloom) {
-      filter = KeyFilter::by_series(component_, sought_.shape, bytes_max);
-      component_->needs_bloom = !filter;
+  // The senders of a few keys do not wait while a large component is read. Returns false if no filter fits.
+  bool make_filter() {
+    if (component_->info.rows / storage_.tuning.block_rows > kQuickBlocks + 4 * keys_.size()) {
+      add_filter_later(component_, sought_.shape);
+      return true;
     }
-    if (!filter && component_->info.rows * KeyFilter::kBloomBytesPerKey <= bytes_max)
-      filter = KeyFilter::bloom(component_, sought_.shape);
-    if (!filter) return false;
-    ++storage_.runtime.metrics()["lsm_filters_total"];
-    aids_.forget(KeyFilter::place_of(*component_));
-    aids_.put_shared(KeyFilter::place_of(*component_), filter);
-    use(*filter);
-    return true;
+    const KeyFilter::Pointer filter = add_filter(component_, sought_.shape);
+    if (filter) use(*filter);
+    return filter != nullptr;
   }
 
   // Not for a trickle of repeats, nor for keys that are scattered over time.
@@ -256,11 +342,12 @@ class Search {
 };
 
 // The sorted `keys` that are within the component's ranges of key and time.
-Rows keys_in_range(const Batch& keys, const ComponentInfo& info) {
-  const auto range = from_bytes<Batch>(Bytes(nullptr, info.key_range));
+Rows keys_in_range(const Batch& keys, const Component& component) {
+  const Batch& range = component.key_range();
   size_t first = count_through(keys, range, 0);
   while (first > 0 && compare_keys(keys, first - 1, range, 0) == 0) --first;
-  Rows rows = rows_within(keys.columns.back().slice(first, count_through(keys, range, 1)), info.extent);
+  const auto times = keys.columns.back().as<int64_t>().first(count_through(keys, range, 1)).subspan(first);
+  Rows rows = rows_within(times, component.info.extent);
   for (uint32_t& row : rows) row += first;
   return rows;
 }
@@ -273,13 +360,16 @@ void apply_tombstones(const Tombstones& tombstones, const Batch& keys, std::span
     if (file->info.kind == ComponentKind::kDeletedKeys) deleted.emplace_back(file);
   }
   if (deleted.empty() && tombstones.recent->runs.empty()) return;
+  const Bytes hashes = identity_hashes(keys, consecutive(keys.columns.size()), keys.columns.size() - 1);
   for (size_t row = 0; row < keys.rows; ++row) {
     const KeyRange key = KeyRange::of({&keys, row});
     if (findings[row].verdict == Verdict::kUnknown ||
         (!wants_versions && tombstones.recent->last_within(key.time) <= findings[row].position))
       continue;
     Tombstone latest;
-    for (const TombstoneRun& run : tombstones.recent->runs) run.visit(key, keep_latest(latest));
+    if (tombstones.recent->may_have(hashes.as<uint32_t>()[row])) {
+      for (const TombstoneRun& run : tombstones.recent->runs) run.visit(key, keep_latest(latest));
+    }
     for (TombstoneReader& file : deleted) file.visit(key, keep_latest(latest));
     writer.note_tombstone(row, latest);
   }
@@ -305,11 +395,12 @@ std::vector<Finding> Snapshot::find(const Probe& probe) const {
     const Rows places = sorted_by(probe.rows, order);
     Sought sought{shape, places, keys.take(places), findings, writer};
     for (const ComponentPtr& component : overlapping) {
-      Rows in_doubt = keys_in_range(sought.keys, component->info);
+      Rows in_doubt = keys_in_range(sought.keys, *component);
       std::erase_if(in_doubt, [&](uint32_t key) { return sought.is_found(key); });
       sought.tombstones_applied = component->info.tombstones_applied;
       Search(component, order, sought, std::move(in_doubt)).run();
     }
+    overlapping.front()->folder->storage().runtime.metrics()["lsm_keys_read_total"] += sought.keys_read;
   }
   apply_tombstones(state_->tombstones, keys, findings, probe.judges_versions(), writer);
   return findings;

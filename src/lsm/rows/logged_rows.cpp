@@ -10,6 +10,13 @@ namespace {
 constexpr uint32_t kFramedMark = UINT32_MAX;
 constexpr uint32_t kCorrectionsMark = UINT32_MAX - 1;
 constexpr uint32_t kErasureMark = UINT32_MAX - 2;
+constexpr uint32_t kJoinedMark = UINT32_MAX - 3;
+
+struct Joined {
+  uint32_t mark = kJoinedMark;
+  Bytes admitted;
+  Bytes corrections;
+};
 
 struct Corrections {
   uint32_t mark = kCorrectionsMark;
@@ -27,6 +34,18 @@ struct Heading {
 
 bool is_framed(std::string_view logged) { return Batch::encoded_rows(logged) == kFramedMark; }
 bool has_corrections(std::string_view logged) { return Batch::encoded_rows(logged) == kCorrectionsMark; }
+
+bool is_joined(std::string_view logged) { return Batch::encoded_rows(logged) == kJoinedMark; }
+
+LoggedRows decode_joined(const Joined& joined) {
+  const LoggedRows admitted = decode_logged(joined.admitted);
+  const LoggedRows corrections = decode_logged(joined.corrections);
+  BatchBuilder rows(types_of(admitted.batch));
+  rows.reserve(admitted.rows.size() + corrections.rows.size());
+  rows.append(admitted.batch, admitted.rows);
+  rows.append(corrections.batch);
+  return {rows.view(), consecutive(rows.size()), corrections.hidden};
+}
 
 // Lays the offers' frames end to end.
 class Framer {
@@ -117,11 +136,17 @@ Bytes encode_corrections(const Batch& added, const Batch& hidden) {
       Corrections{kCorrectionsMark, static_cast<uint32_t>(added.rows + hidden.rows), hidden, added});
 }
 
+Bytes join_logged(const Bytes& admitted, const Bytes& corrections) {
+  if (admitted.empty() || corrections.empty()) return admitted.empty() ? corrections : admitted;
+  return to_bytes(Joined{kJoinedMark, admitted, corrections});
+}
+
 Bytes encode_erasure(const Erasure& erasure) { return to_bytes(std::pair(kErasureMark, erasure)); }
 
 LoggedRows decode_logged(const Bytes& logged) {
   if (Batch::encoded_rows(logged.view()) == kErasureMark)
     return {.erasure = std::make_shared<Erasure>(from_bytes<std::pair<uint32_t, Erasure>>(logged).second)};
+  if (is_joined(logged.view())) return decode_joined(from_bytes<Joined>(logged));
   if (has_corrections(logged.view())) {
     const auto corrections = from_bytes<Corrections>(logged);
     return {corrections.added, consecutive(corrections.added.rows), corrections.hidden};
@@ -141,6 +166,11 @@ LoggedRows decode_logged(const Bytes& logged) {
 LoggedCounts count_logged(std::string_view logged) {
   if (logged.empty()) return {};
   Reader in(Bytes(nullptr, logged));
+  if (is_joined(logged)) {
+    const auto joined = decode<Joined>(in);
+    const LoggedCounts corrections = count_logged(joined.corrections.view());
+    return {false, count_logged(joined.admitted.view()).added + corrections.added, corrections.hidden};
+  }
   const auto first = in.get<uint32_t>();
   if (first == kErasureMark) return {false, 0, in.get<uint64_t>()};
   const uint32_t count = first >= kCorrectionsMark ? in.get<uint32_t>() : first;

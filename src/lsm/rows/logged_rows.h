@@ -1,6 +1,6 @@
 // A tree's rows as a log entry holds them: an encoded Batch; or the frames that they came in, beside a
-// list of the frames' rows that the tree did not take; or a Batch beside the keys that it hides; or an
-// Erasure. See docs/internals/formats/partition.md.
+// list of the frames' rows that the tree did not take; or a Batch beside the keys that it hides; or
+// such frames and then such a Batch; or an Erasure. See docs/internals/formats/partition.md.
 #pragma once
 
 #include "lsm/rows/arrival.h"
@@ -28,6 +28,8 @@ struct LoggedRows {
 };
 
 Bytes encode_corrections(const Batch& added, const Batch& hidden);
+// One entry's admitted rows and its corrections, either of which may be nothing. Both at once need layout 8.
+Bytes join_logged(const Bytes& admitted, const Bytes& corrections);
 Bytes encode_erasure(const Erasure& erasure);
 
 // `logged` is padded like a Buffer.

@@ -330,9 +330,11 @@ class Trial {
       world_.run_for(20ms);
     }
     if (!replica_->machine.running()) return;
-    tree().look_up(probe, findings);
+    const Position last_met = tree().look_up(probe, findings);
 
-    ++staged_through_;
+    const bool may_share = staged_.contains(staged_through_) && !corrections_.contains(staged_through_);
+    if (may_share) ++reached[last_met < staged_through_ ? "shared an entry" : "met its own entry"];
+    if (!may_share || last_met == staged_through_) ++staged_through_;
     Records added;
     BatchBuilder hidden(std::vector{kWideTypes[1], kWideTypes[0], kWideTypes[2]});
     for (size_t i = 0; i < records.size(); ++i) {
@@ -382,8 +384,9 @@ class Trial {
     BatchBuilder rows(tree().shape().types);
     while (const auto staged = staged_.extract(position)) rows.append(staged.mapped());
     const auto corrections = corrections_.extract(position);
-    log_.push_back({corrections ? corrections.mapped() : to_bytes(rows.view()), tree().shape().types.size(),
-                    next_cutoff_});
+    const Bytes admitted = corrections && rows.size() == 0 ? Bytes() : to_bytes(rows.view());
+    log_.push_back({join_logged(admitted, corrections ? corrections.mapped() : Bytes()),
+                    tree().shape().types.size(), next_cutoff_});
     tree().drop_before(next_cutoff_);
     tree().commit(position, note_at(position));
   }
@@ -562,12 +565,26 @@ std::map<std::string, int64_t> run_trials(uint64_t usual_seeds, bool erases_whol
 
 TEST(Tree, AgreesWithAMapThroughCrashes) {
   std::map<std::string, int64_t> reached = run_trials(60, false);
-  for (const char* path :
-       {"absent from disk", "found on disk", "scan after a position", "lsm_merges_total",
-        "lsm_adoptions_total", "lsm_copied_bytes_total", "lsm_installs_total", "lsm_pressure_flushes_total",
-        "lsm_failed_writes_total", "lsm_entries_reread_total", "lsm_expired_components_total", "looked up",
-        "searched again", "lsm_tombstones_flushed_total", "lsm_hidden_rows_merged_total", "rows erased",
-        "lsm_swept_components_total", "files with an erased key"}) {
+  for (const char* path : {"absent from disk",
+                           "found on disk",
+                           "scan after a position",
+                           "lsm_merges_total",
+                           "lsm_adoptions_total",
+                           "lsm_copied_bytes_total",
+                           "lsm_installs_total",
+                           "lsm_pressure_flushes_total",
+                           "lsm_failed_writes_total",
+                           "lsm_entries_reread_total",
+                           "lsm_expired_components_total",
+                           "looked up",
+                           "searched again",
+                           "lsm_tombstones_flushed_total",
+                           "lsm_hidden_rows_merged_total",
+                           "rows erased",
+                           "lsm_swept_components_total",
+                           "files with an erased key",
+                           "shared an entry",
+                           "met its own entry"}) {
     EXPECT_GT(reached[path], 0) << path;
   }
 }

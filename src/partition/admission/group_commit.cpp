@@ -7,7 +7,6 @@ namespace {
 
 // With this many rows waiting, the fixed costs no longer matter.
 constexpr size_t kRowsPerBeat = 131'072;
-constexpr Duration kDelayMax = 3ms;  // Of a beat, by delay_beat().
 // A client that has stopped writing may have queries, which should not wait for beats.
 constexpr Duration kQuietIdleMax = 2s;
 
@@ -88,8 +87,9 @@ void GroupCommit::collect() {
   phase_ = Phase::kDue;
   runtime_.network().collect();
   if (delays_ == 0 || !is_flooded()) return beat();
+  // Rows that miss the beat wait a whole period, and take their request with them.
   phase_ = Phase::kDelayed;
-  timer_ = runtime_.after(kDelayMax, [this] { beat(); });
+  timer_ = runtime_.after(period() / 2, [this] { beat(); });
 }
 
 std::shared_ptr<void> GroupCommit::delay_beat() {

@@ -209,24 +209,25 @@ void CorrectionQueue::drop_if(const std::function<bool(const Part&)>& test) {
   std::erase_if(waiting_, [&](const Waiting& waiting) { return test(waiting.part); });
 }
 
-Corrections CorrectionQueue::decide(const TableDef& table, lsm::Tree& records, const Limits& limits,
-                                    const WriteMemory& memory, AsideWriter& aside) {
+std::optional<Corrections> CorrectionQueue::decide(const TableDef& table, lsm::Tree& records,
+                                                   lsm::Position position, const Limits& limits,
+                                                   const WriteMemory& memory, AsideWriter& aside) {
   std::vector<Part> parts;
   std::vector<lsm::Finding> findings;
-  for (size_t bytes = 0; !waiting_.empty() && findings.size() < kRowsMax && bytes < kBytesMax;
-       waiting_.pop_front()) {
+  for (size_t bytes = 0; const Waiting& next : waiting_) {
     // A repeat is known as one only once its first try has been noted, so it waits for the next entry.
     const auto is_first_try = [&](const Part& part) {
-      return are_tries_of_one_write(*part.write, *waiting_.front().part.write);
+      return are_tries_of_one_write(*part.write, *next.part.write);
     };
-    if (std::ranges::any_of(parts, is_first_try)) break;
-    bytes += entry_bytes(waiting_.front().part, waiting_.front().findings);
-    parts.push_back(std::move(waiting_.front().part));
-    std::ranges::move(waiting_.front().findings, std::back_inserter(findings));
+    if (findings.size() >= kRowsMax || bytes >= kBytesMax || std::ranges::any_of(parts, is_first_try)) break;
+    bytes += entry_bytes(next.part, next.findings);
+    parts.push_back(next.part);
+    findings.insert(findings.end(), next.findings.begin(), next.findings.end());
   }
   lsm::Probe probe = probe_of(parts, records.shape().types);
   probe.wants_stored = table.options.version_column.has_value();
-  records.look_up(probe, findings);
+  if (records.look_up(probe, findings) == position) return std::nullopt;
+  waiting_.erase(waiting_.begin(), waiting_.begin() + std::ssize(parts));
 
   std::vector<Candidate> candidates;
   candidates.reserve(findings.size());

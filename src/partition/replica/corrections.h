@@ -32,8 +32,9 @@ class CorrectionQueue {
 
   // Takes the oldest rows, as many as the event loop can decide in a few milliseconds. The values that they
   // replace or delete go to `aside`. Stage the result before anything else.
-  Corrections decide(const TableDef& table, lsm::Tree& records, const Limits& limits,
-                     const WriteMemory& memory, AsideWriter& aside);
+  // It does nothing if one of them meets a row of the entry at `position`, which no tombstone there can hide.
+  std::optional<Corrections> decide(const TableDef& table, lsm::Tree& records, lsm::Position position,
+                                    const Limits& limits, const WriteMemory& memory, AsideWriter& aside);
 
  private:
   struct Waiting {

@@ -148,15 +148,24 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
       room_for_older && (erased_ || size_t(std::ranges::count_if(rows_, is_older)) <= kBulkRows);
 
   LoggedChanges logged{count, seal_, lsm::kNoTime};
-  std::vector<Timestamp> times;
-  times.reserve(rows_.size());
+  std::vector<Timestamp> times_of_added;
+  times_of_added.reserve(rows_.size());
+  std::vector<Timestamp> times_of_removed;  // Unlike `removed_times`, also of those that are left out.
   std::vector<Timestamp> left_out;
   BatchBuilder kept(types);
   BatchBuilder removed(types);
   std::vector<Timestamp> removed_times;
   BorrowedRow record;
+  const Row* first_of_run = nullptr;
+  Rows run;  // Of one frame.
+  const auto end_run = [&] {
+    if (run.empty()) return;
+    const Write& write = *first_of_run->write;
+    append_from_frame(write.rows.frames()[first_of_run->frame], run, write.types, record, kept);
+    run.clear();
+  };
   for (const Row& row : rows_) {
-    times.push_back(row.time);
+    (row.is_removed ? times_of_removed : times_of_added).push_back(row.time);
     if (!keeps_older && is_older(row)) {
       left_out.push_back(row.time);
       continue;
@@ -166,22 +175,23 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
       removed_times.push_back(row.time);
       continue;
     }
+    if (!run.empty() && (row.write != first_of_run->write || row.frame != first_of_run->frame)) end_run();
     if (row.write != nullptr) {
-      row.write->rows.frames()[row.frame].load(row.number, row.write->types, record);
-      kept.append(record.as_batch(row.write->types));
+      if (run.empty()) first_of_run = &row;
+      run.push_back(row.number);
     } else {
       kept.append(*row.batch, row.number, row.number + 1);
     }
     logged.extent = lsm::hull(logged.extent, {row.time, row.time + 1us});
   }
+  end_run();
   if (kept.size() > 0) logged.rows = to_bytes(kept.view());
-  logged.changes = changes_at(times, seal_);
+  logged.changes = changes_at(times_of_removed, seal_);
   for (const TimeRange some : marked_) logged.changes.push_back({some, seal_});
+  for (Change& change : logged.changes) change.removes = true;
+  std::ranges::copy(changes_at(times_of_added, seal_), std::back_inserter(logged.changes));
   for (Change& change : logged.changes) change.expired_before = expired_before_;
   coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
-  if (!marked_.empty() || std::ranges::any_of(rows_, &Row::is_removed)) {
-    for (Change& change : logged.changes) change.removes = true;
-  }
   logged.marked = ranges_of(left_out, kMarkedMax);
   logged.marked.insert(logged.marked.end(), marked_.begin(), marked_.end());
   if (removed.size() > 0) logged.removed = to_bytes(removed.view());

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/finalized.h"
 #include "base/unexpected.h"
 #include "lsm/rows/keys.h"
+#include "lsm/rows/logged_rows.h"
 #include "partition/replica/colocated_leaders.h"
 
 namespace millrace::partition {
@@ -22,6 +24,8 @@ constexpr size_t kEntryBytesMax = 4 << 20;  // A replay holds several copies, on
 // What one search can find of stored records: as findings, as rows to set aside, and in their entry.
 constexpr size_t kCopyingBytes = 16 << 20;
 constexpr size_t kLargeCopiesBytes = 1 << 20;
+// The beat does not wait for a longer search, which would probably miss it anyway.
+constexpr size_t kAwaitedSearchRowsMax = 1024;
 // Panes are sealed up to a slide ahead of their windows, and mergers may be behind.
 constexpr Duration kSealingMargin = 1min;
 constexpr Duration kAsideExpiryStep = 10s;
@@ -274,6 +278,16 @@ Bytes Leader::note_changes(const LateRows& late) {
   return out.share();
 }
 
+// The entry that a beat's writes are being put into. Its records are staged.
+struct Leader::OpenEntry {
+  Proposal proposal;
+  LateRows late;
+  Bytes records;
+  size_t bytes_max = 0;  // Of the admitted rows.
+  std::optional<AsideWriter> aside;
+  std::unique_ptr<Corrections> corrections;  // `late` refers to them.
+};
+
 void Leader::propose() {
   beat_requested_ = false;
   store_.records().prefetch();
@@ -296,10 +310,8 @@ void Leader::propose() {
   const bool can_draft = can_log && (has_room || context_.scheduler.has_disk_room());
 
   // In an entry of their own, so that views which do not join can skip it.
-  if (small_dimensions_.has_differences() && !group_.is_exhausted()) propose_rows({}, time);
-  if (!group_.is_exhausted()) propose_rows(can_take ? take_waiting() : std::vector<Part>(), time);
-  corrections_.drop_if([this](const Part& part) { return eraser_.has_overtaken(part); });
-  if (can_take && !corrections_.empty() && !group_.is_exhausted()) propose_corrections(time);
+  if (small_dimensions_.has_differences() && !group_.is_exhausted()) close(open_entry());
+  if (!group_.is_exhausted()) propose_writes(can_take, time);
   if (can_draft && to_draft_ && !group_.is_exhausted()) propose_draft(time);
 
   if (!can_take) {
@@ -313,21 +325,46 @@ void Leader::propose() {
   retry_ = context_.runtime.after(header_changed_ ? 100ms : can_take ? 0ms : 5ms, [this] { request_beat(); });
 }
 
-void Leader::propose_rows(std::vector<Part> parts, ClusterTime time) {
+// An entry costs every replica as much as hundreds of rows, so corrections share that of the other rows if
+// they can.
+void Leader::propose_writes(bool can_take, ClusterTime time) {
+  OpenEntry entry = open_entry();
+  if (can_take) add_rows(entry, take_waiting(), time);
+  corrections_.drop_if([this](const Part& part) { return eraser_.has_overtaken(part); });
+  const bool may_share = is_finalized() && entry.bytes_max < kEntryBytesMax / 2;
+  const bool is_done = !can_take || corrections_.empty() || (may_share && add_corrections(entry, time));
+  close(std::move(entry));
+  if (is_done || group_.is_exhausted()) return;
+  OpenEntry second = open_entry();
+  add_corrections(second, time);
+  close(std::move(second));
+}
+
+Leader::OpenEntry Leader::open_entry() const { return {{group_.next_index()}, start_late_rows()}; }
+
+AsideWriter& Leader::aside_of(OpenEntry& entry, ClusterTime time) {
+  return entry.aside ? *entry.aside : entry.aside.emplace(start_aside(time));
+}
+
+void Leader::close(OpenEntry entry) {
+  if (entry.aside && !entry.aside->empty()) entry.proposal.entry.aside = to_bytes(entry.aside->finish());
+  log_entry(std::move(entry.proposal), entry.records, entry.late);
+}
+
+void Leader::add_rows(OpenEntry& entry, std::vector<Part> parts, ClusterTime time) {
   const Limits limits = limits_at(time);
-  Proposal proposal{group_.next_index()};
-  const Bytes records = admit(proposal.index, parts, limits);
-  std::optional<AsideWriter> aside;
-  LateRows late = start_late_rows();
+  Proposal& proposal = entry.proposal;
+  entry.records = admit(proposal.index, parts, limits);
   proposal.pending_outcome_sets.reserve(parts.size());
   for (Part& part : parts) {
+    entry.bytes_max += part.entry_bytes_max();
     search_later(part.take_unknown());
     queue_corrections(part, [searched = part.searched.value_or(part.sifted.value_or(0))](size_t /*place*/) {
       return lsm::Finding{.searched = searched};
     });
     if (part.rows.empty()) continue;
-    if (!decide(part, limits)) set_aside(part, eraser_, aside ? *aside : aside.emplace(start_aside(time)));
-    late.add(part);
+    if (!decide(part, limits)) set_aside(part, eraser_, aside_of(entry, time));
+    entry.late.add(part);
     // A repeat has met its own rows.
     for (const uint32_t row : part.write->ids ? part.rows : std::span<uint32_t>()) {
       Outcome& outcome = part.write->outcomes.of_rows[row];
@@ -337,26 +374,27 @@ void Leader::propose_rows(std::vector<Part> parts, ClusterTime time) {
     header_changed_ |= write_memory_.note(part);
     proposal.pending_outcome_sets.emplace_back(std::move(part));
   }
-  if (aside && !aside->empty()) proposal.entry.aside = to_bytes(aside->finish());
-  log_entry(std::move(proposal), records, late);
 }
 
-void Leader::propose_corrections(ClusterTime time) {
-  Proposal proposal{group_.next_index()};
-  AsideWriter aside = start_aside(time);
-  Corrections corrections =
-      corrections_.decide(*context_.table, store_.records(), limits_at(time), write_memory_, aside);
-  const Bytes records = store_.records().correct(proposal.index, corrections.added, corrections.hidden);
+// False if they need a later entry.
+bool Leader::add_corrections(OpenEntry& entry, ClusterTime time) {
+  const lsm::Position position = entry.proposal.index;
+  AsideWriter& aside = aside_of(entry, time);
+  std::optional<Corrections> decided =
+      corrections_.decide(*context_.table, store_.records(), position, limits_at(time), write_memory_, aside);
+  if (!decided) return false;
+  entry.corrections = std::make_unique<Corrections>(std::move(*decided));
+  Corrections& corrections = *entry.corrections;
+  entry.records = lsm::join_logged(entry.records,
+                                   store_.records().correct(position, corrections.added, corrections.hidden));
   for (Part& part : corrections.undecided) search_later(std::move(part));
   for (Part& part : corrections.decided) {
     set_aside(part, eraser_, aside);
     header_changed_ |= write_memory_.note(part);
-    proposal.pending_outcome_sets.emplace_back(std::move(part));
+    entry.proposal.pending_outcome_sets.emplace_back(std::move(part));
   }
-  if (!aside.empty()) proposal.entry.aside = to_bytes(aside.finish());
-  LateRows late = start_late_rows();
-  late.add(corrections.added, corrections.removed, context_.table->event_time);
-  log_entry(std::move(proposal), records, late);
+  entry.late.add(corrections.added, corrections.removed, context_.table->event_time);
+  return true;
 }
 
 Future<> Leader::propose_alone(std::function<void(DraftEntry&)> fill) {
@@ -517,7 +555,7 @@ Task<> Leader::search_components() {
     MemoryTurns::Turn turn;
     if (context_.table->options.version_column)
       turn = co_await context_.admission_queue.copying_turns().take(context_.table->id, kCopyingBytes);
-    const std::weak_ptr<const Batch> copies = co_await search_for(std::exchange(unsearched_, {}));
+    const std::weak_ptr<const Batch> copies = co_await search_for_waiting();
     // Large ones keep the turn until they are decided and committed.
     while (!copies.expired()) co_await sleep(context_.runtime, 2ms);
     const auto has_large_copies = [last = last_proposed()](const Proposal& one) {
@@ -528,11 +566,14 @@ Task<> Leader::search_components() {
   searching_ = false;
 }
 
-Task<std::weak_ptr<const Batch>> Leader::search_for(std::vector<Part> parts) {
-  const std::shared_ptr<void> delaying_beat = context_.group_commit.delay_beat();
+Task<std::weak_ptr<const Batch>> Leader::search_for_waiting() {
+  std::shared_ptr<void> delaying_beat = context_.group_commit.delay_beat();
+  co_await sleep(context_.runtime, 0us);  // For the other requests that are read in this turn.
+  std::vector<Part> parts = std::exchange(unsearched_, {});
   const lsm::Snapshot snapshot = store_.records().disk_snapshot();
   // One search for all, so that the longer the queue, the more rows share each block that is read.
   lsm::Probe probe = probe_of(parts, store_.records().shape().types);
+  if (probe.rows.rows > kAwaitedSearchRowsMax) delaying_beat = nullptr;
   probe.wants_stored = context_.table->options.version_column.has_value();
   auto search = [snapshot, probe = std::move(probe)] { return snapshot.find(probe); };
 

@@ -110,14 +110,20 @@ class Leader {
     Timestamp earliest_change = kEndOfTime;
   };
 
+  struct OpenEntry;
+
   void follow_clock_as_colocated();
   void follow_retention(const ClockState& marks);
   void request_beat();
   void watch_edits();
   Limits limits_at(ClusterTime time) const;
   void propose();
-  void propose_rows(std::vector<Part> parts, ClusterTime time);
-  void propose_corrections(ClusterTime time);
+  void propose_writes(bool can_take, ClusterTime time);
+  OpenEntry open_entry() const;
+  void add_rows(OpenEntry& entry, std::vector<Part> parts, ClusterTime time);
+  bool add_corrections(OpenEntry& entry, ClusterTime time);
+  AsideWriter& aside_of(OpenEntry& entry, ClusterTime time);
+  void close(OpenEntry entry);
   void propose_draft(ClusterTime time);
   Timestamp arrival_time(ClusterTime time) const;
   void settle_aside_stamps();
@@ -134,7 +140,7 @@ class Leader {
   void search_later(Part part);
   Task<> search_components();
   // Returns the stored records that it has copied, if they are large.
-  Task<std::weak_ptr<const Batch>> search_for(std::vector<Part> parts);
+  Task<std::weak_ptr<const Batch>> search_for_waiting();
 
   TableContext& context_;
   consensus::Group& group_;

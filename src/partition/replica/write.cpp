@@ -11,6 +11,8 @@ namespace {
 
 // Unpacking this many rows of a frame costs as much as loading one alone.
 constexpr size_t kRowsPerLoad = 32;
+// And so does beginning to unpack, however few rows there are.
+constexpr size_t kLoadsPerUnpacking = 3;
 
 void require(bool holds, std::string_view what) {
   if (!holds) throw Error(sqlstate::kProtocolViolation, "{}", what);
@@ -149,6 +151,16 @@ bool Part::may_have(lsm::Verdict verdict) const {
 Part Part::take_unknown() {
   if (!may_have(lsm::Verdict::kUnknown)) return {};
   return split_off([this](uint32_t row) { return write->verdicts[row] == lsm::Verdict::kUnknown; });
+}
+
+void append_from_frame(const RowFrame& frame, RowSpan rows, std::span<const Type> types, BorrowedRow& scratch,
+                       BatchBuilder& to) {
+  if (rows.size() > kLoadsPerUnpacking + frame.rows() / kRowsPerLoad)
+    return to.append(unpack_frames({&frame, 1}, types), rows);
+  for (const uint32_t row : rows) {
+    frame.load(row, types, scratch);
+    to.append(scratch.as_batch(types));
+  }
 }
 
 lsm::Probe probe_of(std::span<const Part> parts, std::span<const Type> types) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/async.h"
+#include "column/builder.h"
 #include "lsm/rows/arrival.h"
 #include "partition/replica/limits.h"
 #include "partition/routing/protocol.h"
@@ -100,6 +101,9 @@ struct Part {
   std::optional<uint64_t> sifted;  // Likewise, if filters alone showed that all are absent.
 };
 
+// Appends those rows of a frame. Its columns are the first of `types`.
+void append_from_frame(const RowFrame& frame, RowSpan rows, std::span<const Type> types, BorrowedRow& scratch,
+                       BatchBuilder& to);
 // The parts' rows, in order, with columns of these types.
 lsm::Probe probe_of(std::span<const Part> parts, std::span<const Type> types);
 

@@ -82,9 +82,10 @@ TEST_F(GroupCommitTest, OtherEntriesWaitForTheRelayButNotForEver) {
 TEST_F(GroupCommitTest, ABeatWaitsBrieflyForRowsThatAreOnTheirWay) {
   flood();
   std::shared_ptr<void> delay = group_commit.delay_beat();
-  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000)), 35ms);
-  const auto end_delay = [&] { world.schedule(30ms, [&] { delay.reset(); }); };
-  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000, end_delay)), 30ms);
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000)), 48ms);
+  world.run_for(16ms);
+  const auto end_delay = [&] { world.schedule(33ms, [&] { delay.reset(); }); };
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000, end_delay)), 33ms);
 }
 
 }  // namespace
