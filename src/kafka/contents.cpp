@@ -52,6 +52,13 @@ std::string_view Contents::json_of(std::string_view bytes, Format format, const 
   return json_.view();
 }
 
+const MessageSchema* Contents::schema_of_values(uint32_t id) const {
+  const auto found = value_schemas_.find(id);
+  return formats_.value == Format::kRegistered && found != value_schemas_.end() && found->second
+             ? found->second->get()
+             : nullptr;
+}
+
 std::string_view Contents::text_of(std::string_view key) try {
   if (formats_.key == Format::kText) {
     format::check_utf8(key);

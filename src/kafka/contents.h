@@ -32,6 +32,8 @@ class Contents {
   std::string_view json_of(std::string_view value, const Wanted& wanted = {}) {
     return json_of(value, formats_.value, value_schemas_, wanted);
   }
+  // Null unless values have schemas, and that one can be used. It lives as long as this does.
+  const MessageSchema* schema_of_values(uint32_t id) const;
   std::string_view text_of(std::string_view key);
   // For a value that could not be read: the form in which it is set aside.
   std::string raw_form_of(std::string_view value) const;

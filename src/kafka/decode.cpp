@@ -8,12 +8,16 @@
 #include "format/readers/invalid_key.h"
 #include "format/readers/local_times.h"
 #include "format/scan.h"
+#include "kafka/flat_records.h"
 
 namespace millrace::kafka {
 namespace {
 
 // Few enough to stay in the cache.
 constexpr size_t kLinesBytesMax = size_t{256} << 10;
+// Each change from JSON back to flat messages costs as much as some tens of them.
+constexpr size_t kJsonRunMin = 256;
+constexpr size_t kFlatRowsPerCheck = 16;
 
 // Which messages share a text is chance.
 std::string_view without_line_number(std::string_view cause) {
@@ -38,6 +42,7 @@ class Decoder {
   }
 
   void add(const Message& message) {
+    if (add_flat(message.value)) return;
     std::string_view json;
     try {
       json = contents_.json_of(message.value, wanted_);
@@ -72,6 +77,19 @@ class Decoder {
   }
 
  private:
+  bool add_flat(std::string_view value) {
+    if (left_to_json_ > 0) return --left_to_json_, false;
+    const std::optional<Framed> framed = Framed::in(value);
+    const MessageSchema* const schema = framed ? contents_.schema_of_values(framed->schema) : nullptr;
+    if (schema == nullptr) return false;
+    FlatRecords& flat = flat_.try_emplace(schema, *schema, options_).first->second;
+    if (!flat.read(framed->body)) return left_to_json_ = kJsonRunMin, false;
+    read_lines();
+    flat.append(records_);
+    if (records_.size() % kFlatRowsPerCheck == 0 && records_.memory_bytes() > bytes_max_) pack_records();
+    return true;
+  }
+
   void reject(const Message& message, std::string_view cause) {
     read_lines();
     decoded_.reject(message.offset, contents_.raw_form_of(message.value), cause);
@@ -145,6 +163,8 @@ class Decoder {
   format::ReadOptions options_;
   Wanted wanted_{nulls_with_columns(options_)};
   size_t bytes_max_;
+  std::map<const MessageSchema*, FlatRecords> flat_;
+  size_t left_to_json_ = 0;  // Of the next messages.
   Buffer lines_;
   std::vector<int64_t> offsets_;  // Of those.
   BatchBuilder records_;

@@ -42,7 +42,7 @@ struct AvroType {
   struct Part {
     std::string lead;  // As in `"name":`. For a symbol, all of its JSON.
     const AvroType* type = nullptr;
-    std::string name;  // Of a field.
+    std::string name;  // Of a field or a symbol.
   };
 
   Kind kind = Kind::kNull;
@@ -83,10 +83,101 @@ void note_logical_type(Json json, AvroType& type) {
   }
 }
 
-class Printer {
+// Takes single values from a message. It throws at any that is malformed.
+class AvroInput {
+ protected:
+  explicit AvroInput(std::string_view body) : in_(body) {}
+
+  template <class T>
+  T take() {
+    T value;
+    std::memcpy(&value, in_.take(sizeof value).data(), sizeof value);
+    return value;
+  }
+
+  const AvroType::Part& take_part(const AvroType& type) {
+    const auto index = static_cast<uint64_t>(in_.take_zigzag());
+    if (index >= type.parts.size()) throw_malformed("a union or an enum has no such choice");
+    return type.parts[index];
+  }
+
+  const AvroType* chosen(const AvroType* type) {
+    return type->kind == Kind::kUnion ? take_part(*type).type : type;
+  }
+
+  bool take_boolean() {
+    const auto byte = take<uint8_t>();
+    if (byte > 1) throw_malformed("a boolean is neither 0 nor 1");
+    return byte == 1;
+  }
+
+  int64_t take_integer(const AvroType& type) {
+    const int64_t value = in_.take_zigzag();
+    if (type.kind == Kind::kInt && !std::in_range<int32_t>(value)) throw_malformed("a number is too long");
+    return value;
+  }
+
+  // Of a string too.
+  std::string_view take_bytes(const AvroType& type) {
+    return in_.take(type.kind == Kind::kFixed ? type.fixed_bytes : in_.take_zigzag());
+  }
+
+  BinaryInput in_;
+};
+
+class FlatReader : AvroInput {
+ public:
+  explicit FlatReader(std::string_view body) : AvroInput(body) {}
+
+  bool read(const AvroType& record, std::span<Scalar> values) {
+    for (Scalar* value = values.data(); const AvroType::Part& field : record.parts) {
+      if (!read_value(*chosen(field.type), *value++)) return false;
+    }
+    return in_.rest().empty();
+  }
+
+ private:
+  using As = Scalar::Kind;
+
+  bool read_value(const AvroType& type, Scalar& value) {
+    switch (type.kind) {
+      case Kind::kNull:
+        return value = {As::kNull}, true;
+      case Kind::kBoolean:
+        return value = {As::kBoolean, take_boolean() ? 1 : 0}, true;
+      case Kind::kInt:
+      case Kind::kLong:
+        return read_integer(type, value);
+      case Kind::kFloat:
+        return value = {.kind = As::kFloat, .number = take<float>()}, true;
+      case Kind::kDouble:
+        return value = {.kind = As::kDouble, .number = take<double>()}, true;
+      case Kind::kString:
+        return value = {.kind = As::kText, .bytes = take_bytes(type)}, true;
+      case Kind::kEnum:
+        return value = {.kind = As::kText, .bytes = take_part(type).name}, true;
+      case Kind::kBytes:
+      case Kind::kFixed:
+        if (type.scale) value = {.kind = As::kDecimal, .integer = *type.scale, .bytes = take_bytes(type)};
+        return type.scale.has_value();
+      default:
+        return false;
+    }
+  }
+
+  bool read_integer(const AvroType& type, Scalar& value) {
+    value = {type.is_date ? As::kDate : As::kInteger, take_integer(type)};
+    if (type.per_second == 0) return !type.is_date || is_in_range_of_dates(value.integer);
+    const std::optional<int64_t> micros = micros_of(type.time, value.integer, type.per_second);
+    value = {As::kInstant, micros.value_or(0)};
+    return micros && type.time == TimeKind::kInstant;
+  }
+};
+
+class Printer : AvroInput {
  public:
   Printer(std::string_view body, Buffer& out, const Wanted& wanted)
-      : in_(body), out_(out), start_(out.size()), keeps_null_(wanted.keeps_null), path_(out, wanted) {}
+      : AvroInput(body), out_(out), start_(out.size()), keeps_null_(wanted.keeps_null), path_(out, wanted) {}
 
   void print_whole(const AvroType& type) {
     print(type, 0);
@@ -99,7 +190,7 @@ class Printer {
     check_limits(out_, start_, depth);
     switch (const AvroType& type = *chosen(&declared); type.kind) {
       case Kind::kBoolean:
-        return print_boolean();
+        return out_.append(take_boolean() ? "true" : "false");
       case Kind::kInt:
       case Kind::kLong:
         return path_.print_or("null", [&] { print_integer(type); });
@@ -126,36 +217,12 @@ class Printer {
     }
   }
 
-  template <class T>
-  T take() {
-    T value;
-    std::memcpy(&value, in_.take(sizeof value).data(), sizeof value);
-    return value;
-  }
-
-  const AvroType::Part& take_part(const AvroType& type) {
-    const auto index = static_cast<uint64_t>(in_.take_zigzag());
-    if (index >= type.parts.size()) throw_malformed("a union or an enum has no such choice");
-    return type.parts[index];
-  }
-
-  const AvroType* chosen(const AvroType* type) {
-    return type->kind == Kind::kUnion ? take_part(*type).type : type;
-  }
-
   void print_string() {
     path_.print_or(R"("")", [&] { print_text(out_, in_.take(in_.take_zigzag())); });
   }
 
-  void print_boolean() {
-    const auto byte = take<uint8_t>();
-    if (byte > 1) throw_malformed("a boolean is neither 0 nor 1");
-    out_.append(byte == 1 ? "true" : "false");
-  }
-
   void print_integer(const AvroType& type) {
-    const int64_t value = in_.take_zigzag();
-    if (type.kind == Kind::kInt && !std::in_range<int32_t>(value)) throw_malformed("a number is too long");
+    const int64_t value = take_integer(type);
     if (type.is_date) return print_days(out_, value);
     if (type.per_second != 0) return print_time(out_, type.time, value, type.per_second);
     format::print_integer(out_, value);
@@ -163,8 +230,7 @@ class Printer {
 
   void print_binary(const AvroType& type) {
     if (!type.is_uuid && !type.is_duration) {
-      const std::string_view bytes =
-          in_.take(type.kind == Kind::kFixed ? type.fixed_bytes : in_.take_zigzag());
+      const std::string_view bytes = take_bytes(type);
       return type.scale ? print_decimal(out_, bytes, *type.scale) : print_bytes(out_, bytes);
     }
     out_.put('"');
@@ -213,7 +279,6 @@ class Printer {
     out_.put(is_map ? '}' : ']');
   }
 
-  BinaryInput in_;
   Buffer& out_;
   size_t start_;
   const KeepsNull& keeps_null_;
@@ -229,6 +294,8 @@ class AvroSchema final : public MessageSchema {
     if (parser.allocate(0, kJsonDepthMax) != simdjson::SUCCESS) throw std::bad_alloc();
     for (const SchemaText& text : texts) root_ = add(parser.parse(text.text), "");
     named_.clear();
+    if (root_->kind != Kind::kRecord) return;
+    for (const AvroType::Part& field : root_->parts) fields_.push_back(field.name);
   }
 
   void print_json(std::string_view body, Buffer& out, const Wanted& wanted) const override {
@@ -238,6 +305,14 @@ class AvroSchema final : public MessageSchema {
       return root_->scale ? print_decimal(out, body, *root_->scale) : print_bytes(out, body);
     }
     Printer(body, out, wanted).print_whole(*root_);
+  }
+
+  std::span<const std::string> flat_fields() const override { return fields_; }
+
+  bool read_flat(std::string_view body, std::span<Scalar> values) const override try {
+    return FlatReader(body).read(*root_, values);
+  } catch (const Error&) {
+    return false;
   }
 
  private:
@@ -265,7 +340,8 @@ class AvroSchema final : public MessageSchema {
       }
     } else if (kind == Kind::kEnum) {
       for (const Json symbol : json["symbols"].get_array())
-        type.parts.push_back({format::to_json_string(symbol)});
+        type.parts.push_back(
+            {format::to_json_string(symbol), nullptr, std::string(symbol.get_string().value())});
     } else if (kind == Kind::kArray || kind == Kind::kMap) {
       type.parts.push_back({"", add(json[kind == Kind::kMap ? "values" : "items"], space)});
     } else if (kind == Kind::kFixed) {
@@ -299,6 +375,7 @@ class AvroSchema final : public MessageSchema {
   std::deque<AvroType> types_;
   std::map<std::string, const AvroType*, std::less<>> named_;  // Only while it is parsed.
   const AvroType* root_ = nullptr;
+  std::vector<std::string> fields_;
 };
 
 }  // namespace

@@ -11,6 +11,7 @@
 
 #include "format/print.h"
 #include "format/printable.h"
+#include "kafka/schemas/flat_protobuf.h"
 #include "kafka/schemas/known_files.h"
 #include "kafka/schemas/protobuf_names.h"
 #include "kafka/schemas/values.h"
@@ -267,6 +268,15 @@ class ProtobufSchema final : public MessageSchema {
     database_.RecordErrorsTo(&files_);
     file_ = pool_.FindFileByName(texts.back().name);
     if (file_ == nullptr) throw Error(sqlstate::kInvalidText, "{}", files_.first_error());
+    if (file_->message_type_count() > 0) first_type_.emplace(*file_->message_type(0));
+  }
+
+  std::span<const std::string> flat_fields() const override {
+    return first_type_ ? first_type_->fields() : std::span<const std::string>();
+  }
+
+  bool read_flat(std::string_view body, std::span<Scalar> values) const override {
+    return body.starts_with('\0') && first_type_->read(body.substr(1), values);
   }
 
   void print_json(std::string_view body, Buffer& out, const Wanted& wanted) const override {
@@ -320,6 +330,7 @@ class ProtobufSchema final : public MessageSchema {
   proto::DescriptorPool pool_{&database_, database_.GetValidationErrorCollector()};
   mutable proto::DynamicMessageFactory factory_;
   const proto::FileDescriptor* file_;
+  std::optional<FlatProtobuf> first_type_;
 };
 
 }  // namespace

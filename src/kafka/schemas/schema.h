@@ -1,4 +1,5 @@
-// Binary messages are read by printing them as JSON, which then goes the way of any other.
+// Binary messages are read by printing them as JSON, which then goes the way of any other. Flat ones
+// can also give their values directly.
 #pragma once
 
 #include <bit>
@@ -30,6 +31,28 @@ struct Wanted {
   std::function<bool(std::string_view path)> is_used;
 };
 
+// The value of a field of a flat message.
+struct Scalar {
+  // Only a column's field counts as given when it is null.
+  enum class Kind : uint8_t {
+    kAbsent,
+    kNull,
+    kBoolean,
+    kInteger,
+    kFloat,
+    kDouble,
+    kDecimal,
+    kText,
+    kInstant,
+    kDate
+  };
+
+  Kind kind = Kind::kAbsent;
+  int64_t integer = 0;  // Also a decimal's scale, an instant's microseconds and a date's days, since 1970.
+  double number = 0;
+  std::string_view bytes;  // A text, which has not been checked. Or a decimal, as print_decimal() takes it.
+};
+
 // Immutable, and safe on any thread.
 class MessageSchema {
  public:
@@ -38,6 +61,11 @@ class MessageSchema {
   // Appends one line of JSON, without its end. `body` is what follows the schema's id. If it throws, it may
   // have appended a part.
   virtual void print_json(std::string_view body, Buffer& out, const Wanted& wanted) const = 0;
+
+  // The fields of a message that is one record. Empty if it has no such messages.
+  virtual std::span<const std::string> flat_fields() const { return {}; }
+  // Gives each of those its value. False unless the message is sound, and all its values are scalars.
+  virtual bool read_flat(std::string_view /*body*/, std::span<Scalar> /*values*/) const { return false; }
 };
 
 using SchemaPtr = std::shared_ptr<const MessageSchema>;

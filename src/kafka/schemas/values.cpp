@@ -69,23 +69,32 @@ void print_decimal(Buffer& out, std::string_view unscaled, int64_t scale) {
   format::print_numeric(out, value, static_cast<int>(scale));
 }
 
+bool is_in_range_of_dates(int64_t since_epoch) { return since_epoch >= kFirstDay && since_epoch < kEndDay; }
+
 void print_days(Buffer& out, int64_t since_epoch) {
-  if (since_epoch < kFirstDay || since_epoch >= kEndDay) throw_out_of_range("a date");
+  if (!is_in_range_of_dates(since_epoch)) throw_out_of_range("a date");
   print_quoted_if(true, out, [&] { format::print_date(out, static_cast<int32_t>(since_epoch)); });
 }
 
-void print_time(Buffer& out, TimeKind kind, int64_t count, int64_t per_second) {
+std::optional<int64_t> micros_of(TimeKind kind, int64_t count, int64_t per_second) {
   int64_t micros = 0;
   if (per_second > kMicrosPerSecond) {
     const int64_t per_micro = per_second / kMicrosPerSecond;
     micros = count / per_micro - (count % per_micro < 0 ? 1 : 0);
   } else if (__builtin_mul_overflow(count, kMicrosPerSecond / per_second, &micros)) {
-    throw_out_of_range("a time");
+    return std::nullopt;
   }
   const bool is_of_day = kind == TimeKind::kOfDay;
   if (micros < (is_of_day ? 0 : kFirstDay) * kMicrosPerDay ||
       micros >= (is_of_day ? 1 : kEndDay) * kMicrosPerDay)
-    throw_out_of_range("a time");
+    return std::nullopt;
+  return micros;
+}
+
+void print_time(Buffer& out, TimeKind kind, int64_t count, int64_t per_second) {
+  const std::optional<int64_t> in_range = micros_of(kind, count, per_second);
+  if (!in_range) throw_out_of_range("a time");
+  const int64_t micros = *in_range;
   print_quoted_if(true, out, [&] {
     if (kind == TimeKind::kInstant) return format::print_rfc3339(out, micros);
     if (kind == TimeKind::kLocal) return format::print_local_timestamp(out, micros, 'T');

@@ -86,10 +86,12 @@ void print_float(Buffer& out, float value);
 void print_float(Buffer& out, double value);
 // `unscaled` is in two's complement, with its highest byte first.
 void print_decimal(Buffer& out, std::string_view unscaled, int64_t scale);
+bool is_in_range_of_dates(int64_t since_epoch);
 void print_days(Buffer& out, int64_t since_epoch);
 
 enum class TimeKind : uint8_t { kInstant, kLocal, kOfDay };
-// What is finer than a microsecond is dropped.
+// Nothing if it is out of range. What is finer than a microsecond is dropped.
+std::optional<int64_t> micros_of(TimeKind kind, int64_t count, int64_t per_second);
 void print_time(Buffer& out, TimeKind kind, int64_t count, int64_t per_second);
 
 }  // namespace millrace::kafka
