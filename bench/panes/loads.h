@@ -3,6 +3,7 @@
 
 #include "base/time.h"
 #include "column/column.h"
+#include "grid/workload/record.h"
 
 namespace millrace::bench {
 
@@ -27,6 +28,10 @@ struct Load {
   int seconds_per_scan_max = 10;
   uint32_t shards = 2;
 };
+
+// Of the benchmark's own table.
+Schema reading_schema();
+Batch batch_of(std::span<const grid::Record> readings);
 
 std::vector<std::string> load_names();
 Load make_load(std::string_view name, const Size& size);

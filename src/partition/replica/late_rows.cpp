@@ -151,6 +151,14 @@ void LateRows::put(std::span<const Row> rows, std::span<const Type> types, Times
   BatchBuilder removed(types);
   std::vector<Timestamp> removed_times;
   BorrowedRow record;
+  const Row* first_of_run = nullptr;
+  Rows run;  // Of one frame.
+  const auto end_run = [&] {
+    if (run.empty()) return;
+    const Write& write = *first_of_run->write;
+    append_from_frame(write.rows.frames()[first_of_run->frame], run, write.types, record, kept);
+    run.clear();
+  };
   for (const Row& row : rows) {
     if (row.time < kept_from) {
       left_out.push_back(row.time);
@@ -161,14 +169,16 @@ void LateRows::put(std::span<const Row> rows, std::span<const Type> types, Times
       removed_times.push_back(row.time);
       continue;
     }
+    if (!run.empty() && (row.write != first_of_run->write || row.frame != first_of_run->frame)) end_run();
     if (row.write != nullptr) {
-      row.write->rows.frames()[row.frame].load(row.number, row.write->types, record);
-      kept.append(record.as_batch(row.write->types));
+      if (run.empty()) first_of_run = &row;
+      run.push_back(row.number);
     } else {
       kept.append(*row.batch, row.number, row.number + 1);
     }
     logged.extent = lsm::hull(logged.extent, {row.time, row.time + 1us});
   }
+  end_run();
   if (kept.size() > 0) logged.rows = to_bytes(kept.view());
   logged.marked = ranges_of(left_out, kMarkedMax);
   if (removed.size() > 0) logged.removed = to_bytes(removed.view());
@@ -185,16 +195,16 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
   LoggedChanges logged{count, seal_, lsm::kNoTime};
   put(rows_, types, keeps_older ? kBeginningOfTime : needed_from, logged);
   logged.marked.insert(logged.marked.end(), marked_.begin(), marked_.end());
-  std::vector<Timestamp> times;
-  times.reserve(rows_.size());
-  for (const Row& row : rows_) times.push_back(row.time);
-  logged.changes = changes_at(times, seal_);
+  std::vector<Timestamp> times_of_added;
+  times_of_added.reserve(rows_.size());
+  std::vector<Timestamp> times_of_removed;  // Unlike `removed_times`, also of those that are left out.
+  for (const Row& row : rows_) (row.is_removed ? times_of_removed : times_of_added).push_back(row.time);
+  logged.changes = changes_at(times_of_removed, seal_);
   for (const TimeRange some : marked_) logged.changes.push_back({some, seal_});
+  for (Change& change : logged.changes) change.removes = true;
+  std::ranges::copy(changes_at(times_of_added, seal_), std::back_inserter(logged.changes));
   for (Change& change : logged.changes) change.expired_before = expired_before_;
   coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
-  if (!marked_.empty() || std::ranges::any_of(rows_, &Row::is_removed)) {
-    for (Change& change : logged.changes) change.removes = true;
-  }
   return logged;
 }
 

@@ -31,14 +31,6 @@ PartitionState header_in(const Bytes& manifest) {
 
 }  // namespace
 
-void Entry::encode(Buffer& out) const {
-  using millrace::encode;
-  for (const Bytes* part : {&header, &records, &aside, &changes}) encode(out, *part);
-  encode(out, dimension);
-  encode(out, nested);
-  if (!open_changes.empty()) encode(out, open_changes);
-}
-
 // Up to layout 5, an entry ends before its changes.
 Entry Entry::decode(Reader& in) {
   using millrace::decode;
@@ -339,3 +331,11 @@ void Store::destroy(lsm::TrashBatch& trash) {
 }
 
 }  // namespace millrace::partition
+
+template <>
+millrace::Bytes millrace::to_bytes(const partition::Entry& value) {
+  Buffer out;
+  out.set_layout(value.open_changes.empty() ? kUnmarkedLayout : newest_layout());
+  encode(out, value);
+  return out.share();
+}

@@ -23,13 +23,12 @@ struct Entry {
   // A colocated dimension and an Entry for its own Store, or zero and nothing.
   TableId dimension = 0;
   Bytes nested;
-  // As `changes`, between the seal and the read mark. If there are none it takes no bytes, as before layout 8.
-  Bytes open_changes;
+  Since<8> since_8;
+  Bytes open_changes;  // As `changes`, between the seal and the read mark.
 
   // Otherwise a backup can do without it.
   bool changes_rows() const { return !records.empty() || !aside.empty() || !nested.empty(); }
 
-  void encode(Buffer& out) const;
   static Entry decode(Reader& in);
 };
 
@@ -129,3 +128,7 @@ class Store {
 };
 
 }  // namespace millrace::partition
+
+// An entry names no layout, so one without open changes ends before them, as in layout 7.
+template <>
+millrace::Bytes millrace::to_bytes(const partition::Entry& value);

@@ -9,6 +9,12 @@ namespace {
 constexpr size_t kThinnedBytesMin = size_t{256} << 10;
 constexpr Duration kLatenessRememberedFor = 1h;
 
+// Where the panes end that followers copy. A slice or two cost less to read again after a failover than to pack
+// and copy all the time.
+Timestamp copied_through(const OpenPanes& current) {
+  return current.range.end - current.range.begin > kLivePaneMax ? current.range.end : current.range.begin;
+}
+
 }  // namespace
 
 Timestamp PaneSnapshot::unheld_through(const Windows& windows) const {
@@ -55,14 +61,11 @@ bool PaneSnapshot::mixes_dimensions(TimeRange window) const {
 
 PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had) const {
   PaneCopy copy{{{copied_from, sealed.end}, changes, thinned_before}};
-  if (!is_empty(open.current.range)) copy.open = open.current;
-  std::vector<SharedPane> lacking;
-  for (const SharedPane& pane : panes->within({copied_from, open.current.range.end})) {
-    copy.ids.push_back(pane->id);
-    if (!std::ranges::binary_search(had, pane->id)) lacking.push_back(pane);
-  }
-  std::ranges::sort(copy.ids);
-  copy.panes = panes->packed(lacking);
+  PaneCopy copy{{{copied_from, sealed.end}, changes, thinned_before}};
+  const Timestamp through = std::max(sealed.end, copied_through(open.current));
+  if (through > sealed.end) copy.open = open.current;
+  copy.ids = ids_of(panes->within({copied_from, through}));
+  copy.panes = panes->packed(panes->within({copied_from, through}), had);
   return copy;
 }
 
@@ -83,7 +86,7 @@ bool MergedPanes::is_worth_thinning(Timestamp edge, size_t spare_bytes) const {
   size_t cells = 0;
   size_t bytes = 0;
   for (const SharedPane& pane : holding_.panes->within({.end = edge})) {
-    cells += pane->groups.size();
+    cells += pane->cell_count();
     bytes += pane->memory_bytes;
   }
   return bytes >= std::max(spare_bytes, kThinnedBytesMin) &&
@@ -94,7 +97,7 @@ void MergedPanes::thin_before(Timestamp edge) {
   store_.thin_before(edge);
   cells_left_by_thinning_ = 0;
   const SharedPanes left = store_.snapshot();
-  for (const SharedPane& pane : left->within({.end = edge})) cells_left_by_thinning_ += pane->groups.size();
+  for (const SharedPane& pane : left->within({.end = edge})) cells_left_by_thinning_ += pane->cell_count();
 }
 
 // A small delta is not joined with a large pane, so neither this nor a follower's copy grows with the groups.
@@ -198,6 +201,7 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
       edit.kind == kSeal && set_->can_be_thinned() && is_worth_thinning(edge, spare_bytes);
   const bool thins = wants_thinning && edit.may_thin;
   if (thins) thin_before(edge);
+  store_.pack({.end = std::max(sealed.end, copied_through(edit.open.current))});
   if (may_renumber || edit.kind == kStart) store_.collect_garbage();
 
   if (edit.is_of_sealed_panes()) static_cast<SealedStatus&>(holding_) = std::move(edit.status);

@@ -38,7 +38,7 @@ struct OpenStatus {
   // That of all the panes of an open window.
   OpenVersion version_of(TimeRange window) const;
 
-  OpenPanes current;
+  OpenPanes current{{kBeginningOfTime, kBeginningOfTime}};
   std::vector<std::pair<TimeRange, OpenVersion>> versions;  // In order. The first is of sealed time too.
 };
 

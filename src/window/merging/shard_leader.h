@@ -23,8 +23,6 @@ class ShardLeader {
   struct Listener {
     std::function<void(PaneSetId, PaneCopy)> on_sealed;
     std::function<void()> on_short_of_memory;
-    // The set has windows of several lengths, and will be large once it holds the longest.
-    std::function<void(PaneSetId)> on_too_long;
   };
 
   ShardLeader(const Context& context, partition::TableId table, Shard shard, Listener listener);
@@ -85,7 +83,6 @@ class ShardLeader {
     Turns revisions;
     OpenVersion revised;  // Of all its open panes, at the last revision.
     bool wants_publishing = false;
-    bool is_too_long = false;  // The listener has been told so.
     Charge charge;
   };
 
@@ -115,7 +112,6 @@ class ShardLeader {
   Task<> apply_in_turn(Set& set, Edit edit);
   Task<> copy_to_replica(Set& set);
   void note_start(Set& set);
-  void foretell_size(Set& set, Timestamp newly_sealed_from) const;
   void shed(Set& set, Edit::Kind kind);
   void suspend(Set& set);
   void give_up(Set& set, const Error& error);

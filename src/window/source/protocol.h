@@ -226,6 +226,13 @@ struct PanesFound {
   OpenFound open;  // If the pull asked for any.
 };
 
+// How a reader's pull may be fitted in with other readers'. See ReadQueue.
+struct Pacing {
+  uint64_t reader = 0;          // The same in all its pulls.
+  Duration patience{};          // How long it may be kept waiting for others who are about to ask.
+  Timestamp stop = kEndOfTime;  // It needs the time up to here before it asks for more, if it will.
+};
+
 // What all the sets of a pull have in common.
 struct PullTerms {
   enum class Purpose : uint8_t {
@@ -252,6 +259,7 @@ struct PullTerms {
   Since<8> since_8;
   std::vector<NamedVersion> versions;  // With that.
   std::optional<Cut> at;  // With kOnce and `as_of`: the very snapshots, since open panes are to be read.
+  Pacing pacing;  // With kOnce.
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.
