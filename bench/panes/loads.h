@@ -12,12 +12,9 @@ inline constexpr Timestamp kStart = timestamp(1'800'000'000'000'000);
 struct Size {
   int64_t records_per_second = 250'000;  // One of six leaders for 30M meters.
   int seconds = 30;
-  int seconds_per_scan = 5;
+  int seconds_per_scan = 5;  // It divides ten.
   int views = 600;
   uint64_t seed = 1;
-  int repeats = 1;
-  int top = 0;   // So many of the dearest sets are listed.
-  int only = 0;  // For a profile: 1 has only the bases, and 2 only the deltas.
 };
 
 // The table is called t. Its key is its first two columns, of which the second is the event time, ts.
@@ -25,8 +22,7 @@ struct Load {
   Schema schema;
   std::vector<std::string> views;
   std::vector<Batch> arrivals;  // For each second from kStart.
-  int seconds_per_scan_max = 10;
-  uint32_t shards = 2;
+  int seconds_per_refresh = 10;
 };
 
 // Of the benchmark's own table.

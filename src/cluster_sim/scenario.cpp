@@ -117,7 +117,8 @@ std::vector<std::string> Scenario::table_statements() const {
       create(kReadings, "feeder int, note text, ",
              fmt::format("event_time = 'ts', lateness = {}, partitions = {}, feed_timeout = {}, "
                          "allowed_lateness = {}{}{}",
-                         as_option(2s + progress_lag), partitions, as_option(feed_timeout, "never"), as_option(allowed_lateness, "forever"),
+                         as_option(2s + progress_lag), partitions, as_option(feed_timeout, "never"),
+                         as_option(allowed_lateness, "forever"),
                          retention ? ", retention = " + as_option(retention) : "",
                          has_versions ? ", version_column = 'version'" : ""))};
   if (has_dimensions) {

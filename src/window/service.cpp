@@ -99,7 +99,8 @@ Task<ViewsHealth> health_of_views(partition::Router& router, partition::TablePtr
 
 class Service::Impl {
  public:
-  Impl(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router, Tuning tuning)
+  Impl(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router,
+       Tuning tuning)
       : views(catalog, router.runtime().memory()),
         context(catalog, views, partitions, router, tuning),
         pane_server(context),
@@ -184,7 +185,8 @@ class Service::Impl {
   TaskScope tasks;
 };
 
-Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router, Tuning tuning)
+Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router,
+                 Tuning tuning)
     : impl_(std::make_unique<Impl>(rpc, catalog, partitions, router, tuning)) {}
 
 Service::~Service() = default;

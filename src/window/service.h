@@ -4,8 +4,8 @@
 #include "base/rpc.h"
 #include "base/spill_space.h"
 #include "expr/expr.h"
-#include "window/definition/tuning.h"
 #include "window/definition/event.h"
+#include "window/definition/tuning.h"
 
 namespace millrace::catalog {
 class Service;
@@ -135,7 +135,8 @@ struct Verification {
 // announce_views() after creating one.
 class Service {
  public:
-  Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router, Tuning tuning = {});
+  Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router,
+          Tuning tuning = {});
   ~Service();
 
   // Throws kInvalidParameter for a bad cursor. Neither result may outlive the service.

@@ -299,8 +299,7 @@ Task<> HostedTable::follow_clock() {
       watermarks.emplace_back(now, *watermark);
     }
     const Timestamp settled_before = context_.settled_before;
-    for (; !watermarks.empty() && now - watermarks.front().first >= kSettleDelay;
-         watermarks.pop_front()) {
+    for (; !watermarks.empty() && now - watermarks.front().first >= kSettleDelay; watermarks.pop_front()) {
       context_.settled_before = watermarks.front().second;
     }
     if (context_.settled_before == settled_before) continue;

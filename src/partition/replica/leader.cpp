@@ -286,7 +286,8 @@ Bytes Leader::note_changes(const LateRows& late) {
 // Returns Entry::open_changes. Call it before note_changes().
 Bytes Leader::note_open_changes(const LateRows& late) const {
   if (header_.read_mark <= header_.seal) return {};
-  LoggedChanges logged = late.logged_open(store_.records().shape().types, context_.change_logs->open.tuning.open_rows_max);
+  LoggedChanges logged =
+      late.logged_open(store_.records().shape().types, context_.change_logs->open.tuning.open_rows_max);
   small_dimensions_.mark_open_differences(logged, {header_.seal, header_.read_mark});
   return logged.empty() ? Bytes() : encoded(logged);
 }

@@ -183,8 +183,9 @@ Task<std::optional<Snapshot>> Replica::read(TableId table, ReadLevel level, Inst
     const PartitionState& header = (store != nullptr ? *store : store_).header();
     if (store != nullptr && store_.knows_dimensions() && (!level.joins || has_joined_colocated()) &&
         header.seal >= level.sealed_through && header.restated >= level.restated &&
-        header.read_mark >= level.read_through && header.fence >= level.fence && header.epoch >= level.epoch &&
-        header.retention_epoch >= level.retention_epoch && leading_.last_command >= *joined_at) {
+        header.read_mark >= level.read_through && header.fence >= level.fence &&
+        header.epoch >= level.epoch && header.retention_epoch >= level.retention_epoch &&
+        leading_.last_command >= *joined_at) {
       Snapshot view = store->view(partition_);
       if (store == &store_) leader_->small_dimensions().add_to(view);
       view.header.doubted_in = leader_->header().doubted_in;  // It may have yet to log that.

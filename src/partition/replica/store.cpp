@@ -87,8 +87,12 @@ std::vector<const lsm::Tree*> Store::durable_trees() const {
 }
 
 Snapshot Store::view(PartitionId partition) const {
-  Snapshot view{partition,           records_.position(), header_,
-                records_.snapshot(), aside_.snapshot(),   change_log_.through(header_.change_count),
+  Snapshot view{partition,
+                records_.position(),
+                header_,
+                records_.snapshot(),
+                aside_.snapshot(),
+                change_log_.through(header_.change_count),
                 open_change_log_.through(records_.position()),
                 dimensions_};
   if (logged_through_ != view.position) view.open_change_log = {};

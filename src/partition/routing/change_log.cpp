@@ -96,7 +96,8 @@ void ChangeLog::add(LoggedChanges changes, Instant now, uint32_t previous) {
 }
 
 void ChangeLog::trim(Instant now) {
-  while (shared_ && (now - shared_->entries.front().at > pool_->tuning.kept_for || is_beyond(pool_->bytes_max))) {
+  while (shared_ &&
+         (now - shared_->entries.front().at > pool_->tuning.kept_for || is_beyond(pool_->bytes_max))) {
     if (shared_->entries.size() == 1) return clear();
     set_bytes(bytes_ - shared_->entries.front().bytes());
     const std::scoped_lock lock(shared_->mutex);

@@ -1,5 +1,5 @@
-// The rows that a partition has lately saved or removed in time that mergers have read, so that panes can take
-// them in without a scan.
+// The rows that a partition has lately saved or removed in time that mergers have read, so that panes can
+// take them in without a scan.
 //
 // Every replica keeps two in memory, so a new leader has them too. One has the changes behind the seal,
 // numbered by PartitionState::change_count. The other has the open ones, between the seal and the read mark,

@@ -9,8 +9,8 @@ namespace {
 constexpr size_t kThinnedBytesMin = size_t{256} << 10;
 constexpr Duration kLatenessRememberedFor = 1h;
 
-// Where the panes end that followers copy. A slice or two cost less to read again after a failover than to pack
-// and copy all the time.
+// Where the panes end that followers copy. A slice or two cost less to read again after a failover than to
+// pack and copy all the time.
 Timestamp copied_through(const OpenPanes& current) {
   return current.range.end - current.range.begin > kLivePaneMax ? current.range.end : current.range.begin;
 }
@@ -60,7 +60,6 @@ bool PaneSnapshot::mixes_dimensions(TimeRange window) const {
 }
 
 PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had) const {
-  PaneCopy copy{{{copied_from, sealed.end}, changes, thinned_before}};
   PaneCopy copy{{{copied_from, sealed.end}, changes, thinned_before}};
   const Timestamp through = std::max(sealed.end, copied_through(open.current));
   if (through > sealed.end) copy.open = open.current;

@@ -26,7 +26,7 @@ struct PaneSnapshot : SealedStatus {
   Timestamp final_through = kBeginningOfTime;  // Where they ended when it last awaited no rereading.
   Timestamp copied_from = kBeginningOfTime;    // Earlier panes are history, which only the merger keeps.
   OpenStatus open;
-  RoundId refreshed_by{};  // As in Edit.
+  RoundId refreshed_by{};                       // As in Edit.
   Timestamp thinned_before = kBeginningOfTime;  // As in SealedState.
   bool is_newly_thinned = false;
   bool can_change_shard = false;  // Whether a record can.
@@ -39,8 +39,9 @@ class MergedPanes {
  public:
   struct Applied {
     PaneSnapshot holding;
-    SharedPanes unpatched;  // If the edit changed closed windows, the panes before it, with the same numbering.
-    bool is_replaced;       // Whether sealed panes changed otherwise.
+    SharedPanes
+        unpatched;     // If the edit changed closed windows, the panes before it, with the same numbering.
+    bool is_replaced;  // Whether sealed panes changed otherwise.
     bool wants_thinning = false;
   };
 

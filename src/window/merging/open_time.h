@@ -4,9 +4,9 @@
 //        seal                                    end()
 //          │ current │ slice │ slice │ tail
 //
-// The *current* panes stand at the same cut as the sealed ones. A *slice* has been read since, at a cut of its
-// own, and the next delta makes it current. The *tail* is all later time. No delta reaches it, so it serves
-// only revisions and reads, and slices replace it.
+// The *current* panes stand at the same cut as the sealed ones. A *slice* has been read since, at a cut of
+// its own, and the next delta makes it current. The *tail* is all later time. No delta reaches it, so it
+// serves only revisions and reads, and slices replace it.
 #pragma once
 
 #include "partition/clock/reading.h"

@@ -116,7 +116,8 @@ Timestamp PullPlanner::Progress::sealable_under(Timestamp watermark) const {
 
 Pull::Set PullPlanner::Progress::empty_request() const {
   const TimeRange none{sealed_through, sealed_through};
-  return {.set = set, .range = none, .is_unprivileged = is_unprivileged, .held = {none}, .open = OpenWanted()};
+  return {
+      .set = set, .range = none, .is_unprivileged = is_unprivileged, .held = {none}, .open = OpenWanted()};
 }
 
 Edit PullPlanner::Progress::finish(Edit edit, TimeRange dropped) {
@@ -338,7 +339,8 @@ void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const M
                                                                               : Lane::kFinals;
     const bool is_at_work =
         progress.phase != Phase::kRestoring && progress.sealed_through != kBeginningOfTime;
-    if (own == lane && is_at_work && !progress.is_sealing() && is_in_step(progress.changes, moment.clock.marks))
+    if (own == lane && is_at_work && !progress.is_sealing() &&
+        is_in_step(progress.changes, moment.clock.marks))
       add_to_seal(progress, moment, pull, effects);
   }
   start_round(Round::Kind::kSeal, lane, std::move(pull), moment, effects);
@@ -369,16 +371,17 @@ void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pu
     return;
   }
 
-  const Timestamp seal = !progress.owed.empty()    ? from
+  const Timestamp seal = !progress.owed.empty()   ? from
                          : target <= read_through ? target
-                                                   : seal_end(set, {read_through, target}, progress.stretches);
+                                                  : seal_end(set, {read_through, target}, progress.stretches);
   add_update(progress, seal, moment, pull).held.stale = first_of(set, progress.owed, progress.stretches);
   progress.sealing_through = seal;
   progress.seal_target = target;
   if (progress.owed.empty()) pull.terms.level.confirmed |= progress.confirmations.begin(next_round());
 }
 
-Pull::Set& PullPlanner::add_update(Progress& progress, Timestamp seal, const Moment& moment, Pull& pull) const {
+Pull::Set& PullPlanner::add_update(Progress& progress, Timestamp seal, const Moment& moment,
+                                   Pull& pull) const {
   if (progress.changes.restated != moment.clock.marks.restatements_done())
     progress.restates_from =
         moment.now + std::min(kRestatingRestPerSet * std::ssize(sets_), kRestatingRestMax);
@@ -392,7 +395,8 @@ Pull::Set& PullPlanner::add_update(Progress& progress, Timestamp seal, const Mom
   return asked;
 }
 
-void PullPlanner::start_round(Round::Kind kind, Lane lane, Pull pull, const Moment& moment, Effects& effects) {
+void PullPlanner::start_round(Round::Kind kind, Lane lane, Pull pull, const Moment& moment,
+                              Effects& effects) {
   if (pull.sets.empty()) return;
   last_round_ = next_round();
   pull.terms.is_apart = is_slow(pull.sets[0].set->id);
@@ -434,14 +438,16 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
     } else if (is_refresh) {
       edit = absorb_refresh(progress, round, asked, *found, *pulled, moment);
       // If that has not given a reader its panes, it had better compute its windows from the records.
-      if (moment.now - round.started >= kLongRefresh || !missing_.empty()) progress.refreshes.absorb(round.id);
+      if (moment.now - round.started >= kLongRefresh || !missing_.empty())
+        progress.refreshes.absorb(round.id);
     } else if (progress.updating.end(round.id)) {
       edit = absorb_seal(progress, round, asked, *found, *pulled, moment);
     } else if (progress.reading.end(round.id)) {
       edit = absorb_slice(progress, round, asked.open->slice, *found, *pulled, moment);
     }
     if (edit) edits.push_back(std::move(*edit));
-    for (Awaited* awaited : {&progress.updating, &progress.reading, &progress.refreshing}) awaited->end(round.id);
+    for (Awaited* awaited : {&progress.updating, &progress.reading, &progress.refreshing})
+      awaited->end(round.id);
     progress.refreshes.end(round.id);
     progress.confirmations.end(round.id);
   }
@@ -526,8 +532,7 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
   changes.stale.remove(asked.held.stale);
   changes.stale.add(found.marked);
   if (progress.may_be_thinned) {
-    const TimeRanges thinned =
-        found.marked.within({.end = thinnable_once_sealed(*progress.set, seam)});
+    const TimeRanges thinned = found.marked.within({.end = thinnable_once_sealed(*progress.set, seam)});
     if (!thinned.empty()) changes.stale.add({asked.held.range.begin, thinned.list.back().end});
   }
   // What only history needs is not worth a scan. Readers recompute those windows if they want them.

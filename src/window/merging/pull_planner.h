@@ -19,8 +19,8 @@
 //             without the partitions that have no leader, and so finds out which those are.
 //
 // A set has one update at a time, and an answer is applied only to the panes that it was asked for. Sealed
-// stretches that no delta can bring to the cut are *stale*, and a set reads them again before it goes on. Open
-// panes are dropped instead.
+// stretches that no delta can bring to the cut are *stale*, and a set reads them again before it goes on.
+// Open panes are dropped instead.
 //
 // One round asks for many sets, in one message to each leader. Rounds run in lanes, one at a time in each, so
 // that finals never wait for revisions, small sets for large ones, or live sets for those that are catching
@@ -69,11 +69,11 @@ struct SealedStatus {
 // A change to one set's merged panes. Apply them in order.
 struct Edit {
   enum class Kind : uint8_t {
-    kStart,    // `added` are all its sealed panes.
-    kSeal,     // Its panes are now sealed up to `sealed.end`.
-    kUpdate,   // They take in deltas, and no more are sealed.
-    kSlice,    // `added` have been read ahead of the seal.
-    kOpen,     // The tail changes, or open panes are dropped.
+    kStart,   // `added` are all its sealed panes.
+    kSeal,    // Its panes are now sealed up to `sealed.end`.
+    kUpdate,  // They take in deltas, and no more are sealed.
+    kSlice,   // `added` have been read ahead of the seal.
+    kOpen,    // The tail changes, or open panes are dropped.
   };
 
   bool is_of_sealed_panes() const { return kind != Kind::kSlice && kind != Kind::kOpen; }
@@ -105,7 +105,15 @@ struct Edit {
 class PullPlanner {
  public:
   enum class Phase : uint8_t { kRestoring, kCatchingUp, kLive, kSuspended, kPaused };
-  enum class Lane : uint8_t { kFinals, kLargeFinals, kSlices, kLargeSlices, kRevisions, kLargeRevisions, kBacklog };
+  enum class Lane : uint8_t {
+    kFinals,
+    kLargeFinals,
+    kSlices,
+    kLargeSlices,
+    kRevisions,
+    kLargeRevisions,
+    kBacklog
+  };
 
   struct Moment {
     Instant now;
@@ -287,7 +295,7 @@ class PullPlanner {
     Instant refresh_due_at;        // As in Edit::Revision.
     Instant tails_from;
     Instant revises_from;
-    int whole_tails_left = 0;  // After one could not be added to.
+    int whole_tails_left = 0;                   // After one could not be added to.
     std::pair<Timestamp, uint64_t> whole_tail;  // Where the last began, and its records.
     ReaderRounds refreshes;
     RoundId refreshed_by{};  // As in Edit.
@@ -355,7 +363,7 @@ class PullPlanner {
   Instant revises_from_;
   Instant together_until_;
   Timestamp raised_mark_ = kBeginningOfTime;  // See note_whole_tail().
-  Instant busy_until_;  // A slice has lately had many records.
+  Instant busy_until_;                        // A slice has lately had many records.
   uint32_t to_purge_ = 0;
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.

@@ -1,4 +1,5 @@
-// The part of PullPlanner that reads open time: slices ahead of the seal, and tails for revisions and readers.
+// The part of PullPlanner that reads open time: slices ahead of the seal, and tails for revisions and
+// readers.
 #include "window/definition/marks.h"
 #include "window/merging/pull_planner.h"
 
@@ -72,11 +73,13 @@ void PullPlanner::note_records(const Pulled& slices, Instant now) {
 }
 
 std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& round, TimeRange slice,
-                                              PanesFound& found, const Pulled& pulled, const Moment& moment) const {
+                                              PanesFound& found, const Pulled& pulled,
+                                              const Moment& moment) const {
   invariant(slice.begin == progress.open.end(), "slices leave no gap");
   const bool is_short = slice.end - slice.begin <= kLivePaneMax;
   if (found.is_too_much || found.open.partitions != pulled.partitions) {
-    if (is_short || !progress.stretches.note_too_much(slice)) progress.slices_from = moment.now + kSliceRestMax;
+    if (is_short || !progress.stretches.note_too_much(slice))
+      progress.slices_from = moment.now + kSliceRestMax;
     return std::nullopt;
   }
   if (slice.end < read_mark(moment)) progress.stretches.note_reply(slice, found, pulled.partitions);
@@ -108,9 +111,9 @@ PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const 
   if (is_warm(*progress.set, progress.sealed_through, marks.seal()))
     next.at = std::max({progress.demand.revise_at, progress.revises_from, revises_from_});
 
-  const bool has_busy_slices =
-      progress.busy_slice_at && (progress.reading || moment.now < *progress.busy_slice_at + kSliceGapMax) &&
-      moment.clock.event_time <= progress.open.end() + kLeftOutMax;
+  const bool has_busy_slices = progress.busy_slice_at &&
+                               (progress.reading || moment.now < *progress.busy_slice_at + kSliceGapMax) &&
+                               moment.clock.event_time <= progress.open.end() + kLeftOutMax;
   if (has_busy_slices && progress.demand.revise_every >= kReadStep && !is_missing_some()) {
     next.has_tail = false;
     // The slice of that moment may have come just before it.
@@ -127,7 +130,8 @@ PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const 
   return next;
 }
 
-PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane lane, const Moment& moment) const {
+PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane lane,
+                                               const Moment& moment) const {
   const partition::ClockState& marks = moment.clock.marks;
   if (progress.phase != Phase::kLive || progress.is_large != (lane == Lane::kLargeRevisions) ||
       progress.refreshing || progress.changes.last_loss != last_loss(marks.restatements_done(), marks))
@@ -157,9 +161,9 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
 
   const Refresh revision = next_revision(progress, moment);
   // A tail would have the records of the slices that are on their way.
-  const bool awaits_slices = progress.reading || (progress.open.end() < read_mark(moment) - kLivePaneMax &&
-                                                   read_mark(moment) > marks.seal() &&
-                                                   moment.now >= progress.slices_from);
+  const bool awaits_slices =
+      progress.reading || (progress.open.end() < read_mark(moment) - kLivePaneMax &&
+                           read_mark(moment) > marks.seal() && moment.now >= progress.slices_from);
   if (progress.refreshes.is_wanted && !awaits_slices)
     return {moment.now, progress.demand.revise_at != Instant::max(), true};
   if (revision.has_tail && awaits_slices) return next;
@@ -221,8 +225,9 @@ void PullPlanner::note_whole_tail(Progress& progress, const Round& round, uint64
   raised_mark_ = std::min(std::max(floor_to(begin, kReadStep), feeds) + kReadStep, feeds + 2 * kReadStep);
 }
 
-std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
-                                                PanesFound& found, const Pulled& pulled, const Moment& moment) {
+std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round& round,
+                                                const Pull::Set& asked, PanesFound& found,
+                                                const Pulled& pulled, const Moment& moment) {
   const std::optional<TailWanted>& wanted = asked.open->tail;
   if (found.is_too_much) {
     if (progress.updating.round != round.id && progress.refreshing.round != round.id) return std::nullopt;
@@ -258,8 +263,8 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
       edit.refreshed_by = progress.refreshed_by = round.id;
     }
   } else {
-    edit = progress.finish(std::move(edit), progress.open.has_tail() ? progress.open.drop_from(kEndOfTime)
-                                                                     : OpenTime::kNothing);
+    edit = progress.finish(
+        std::move(edit), progress.open.has_tail() ? progress.open.drop_from(kEndOfTime) : OpenTime::kNothing);
   }
 
   const uint32_t erasure = std::min({round.last_erasure, progress.wholly_restated, progress.open.restated()});

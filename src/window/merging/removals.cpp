@@ -40,8 +40,10 @@ bool is_open(const Pull::Set& asked, Timestamp time) {
 // The panes that lose the removed records of that time together.
 TimeRange stretch_at(const Pull::Set& asked, Timestamp time) {
   if (is_open(asked, time))
-    return intersection(open_pane_at(*asked.set, time), {asked.held.range.end, asked.open->held.back().range.end});
-  return intersection(asked.set->between_edges(time), time < asked.held.range.end ? asked.held.range : asked.range);
+    return intersection(open_pane_at(*asked.set, time),
+                        {asked.held.range.end, asked.open->held.back().range.end});
+  return intersection(asked.set->between_edges(time),
+                      time < asked.held.range.end ? asked.held.range : asked.range);
 }
 
 // Has the stretch read again.
@@ -67,17 +69,17 @@ void plan_removals(const MergedPanes& panes, const Pull::Set& asked, PanesFound&
     if (is_open(asked, found.open.unknown_from) && stretch.end > found.open.unknown_from) continue;
     const TimeRange whole = asked.set->between_edges(stretch.begin);
     // Stale and thinned panes may lack the removed records, or the cells that those hid.
-    const bool is_exact =
-        holding.sealed.end == asked.held.range.end &&
-        (is_open(asked, stretch.begin) ||
-         (!changes.marked.overlaps(whole) && !holding.changes.stale.overlaps(whole) &&
-          whole.begin >= holding.thinned_before && whole.begin >= holding.sealed.begin));
+    const bool is_exact = holding.sealed.end == asked.held.range.end &&
+                          (is_open(asked, stretch.begin) ||
+                           (!changes.marked.overlaps(whole) && !holding.changes.stale.overlaps(whole) &&
+                            whole.begin >= holding.thinned_before && whole.begin >= holding.sealed.begin));
     std::optional<Removal> removal;
     if (is_exact) {
       // Where this answer has the first panes, the store has at most a tail.
       const TimeRange stored = asked.range.contains(stretch.begin) ? OpenTime::kNothing : stretch;
-      removal = plan_removal(panes.store(), *holding.panes, stretch, removed,
-                             {stored, starting_in(found.panes, stretch), starting_in(changes.deltas, stretch)});
+      removal =
+          plan_removal(panes.store(), *holding.panes, stretch, removed,
+                       {stored, starting_in(found.panes, stretch), starting_in(changes.deltas, stretch)});
     }
     removal ? changes.removals.push_back(std::move(*removal)) : give_up(asked, stretch, found);
   }
@@ -104,9 +106,12 @@ Task<> read_lost_cells(const Context& context, const Pull& asked, Pulled& pulled
         return true;
       }
       again.terms.as_of = changes.positions;
-      if (removal.stretch.end > asked.sets[set].held.range.end && !pulled.cut.empty()) again.terms.at = pulled.cut;
+      if (removal.stretch.end > asked.sets[set].held.range.end && !pulled.cut.empty())
+        again.terms.at = pulled.cut;
       values_left -= values;
-      again.sets.push_back({.set = asked.sets[set].set, .range = removal.stretch, .is_unprivileged = asked.sets[set].is_unprivileged});
+      again.sets.push_back({.set = asked.sets[set].set,
+                            .range = removal.stretch,
+                            .is_unprivileged = asked.sets[set].is_unprivileged});
       keys.push_back(removal.lost);
       context.runtime.metrics()["window_cells_read_again_total"] += removal.lost.rows;
       return false;

@@ -5,8 +5,8 @@
 
 namespace millrace::window {
 
-// Turns the panes that `found` has removed into Removals, or else has their stretches read again. Not for the event
-// loop.
+// Turns the panes that `found` has removed into Removals, or else has their stretches read again. Not for the
+// event loop.
 void plan_removals(const MergedPanes& panes, const Pull::Set& asked, PanesFound& found);
 
 // Reads their lost cells again, from the snapshots that gave `pulled`. If that fails, their whole stretches

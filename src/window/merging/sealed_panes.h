@@ -1,5 +1,6 @@
-// The sealed panes that a set's windows still need, and the open ones at the same cut, as they travel. Each of a shard's three replicas has one,
-// so a follower is warm without ever decoding a cell, and any replica can fill another at no cost.
+// The sealed panes that a set's windows still need, and the open ones at the same cut, as they travel. Each
+// of a shard's three replicas has one, so a follower is warm without ever decoding a cell, and any replica
+// can fill another at no cost.
 //
 // A pane never changes, and keeps its id on every replica. So a copy carries only the panes that the other
 // side lacks, whether they were sealed, joined, thinned or added as deltas.

@@ -366,8 +366,7 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
       set->second->processor_time += pulled->sets[i].processor_time;
   }
   if (pulled) refuse_excess(round, *pulled);
-  if (pulled && pulled->missing.empty() && pulled->is_consistent)
-    co_await settle_removals(round, pulled);
+  if (pulled && pulled->missing.empty() && pulled->is_consistent) co_await settle_removals(round, pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
   const bool is_idle =
@@ -421,8 +420,7 @@ Task<> ShardLeader::settle_removals(const PullPlanner::Round& round, Result<Pull
 
 Task<> ShardLeader::apply(SharedSet set, Edit edit) {
   std::shared_ptr<void> working;
-  if (is_for_finals(edit.kind) && is_current(*set) &&
-      merger_.phase(edit.set) == PullPlanner::Phase::kLive) {
+  if (is_for_finals(edit.kind) && is_current(*set) && merger_.phase(edit.set) == PullPlanner::Phase::kLive) {
     set->cost->begin_job(context_.runtime.now());
     working = on_release([&runtime = context_.runtime, cost = set->cost] { cost->end_job(runtime.now()); });
   }
@@ -582,9 +580,9 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
   const OpenVersion version = set->holding.open.version_of({.begin = set->holding.sealed.end});
   const OpenVersion revised = std::exchange(set->revised, version);
   const bool has_moves =
-      !revised.is_torn && (set->holding.can_change_shard
-                               ? revised.corrections != version.corrections
-                               : set->holding.joins_in_shards && revised.joined != version.joined);
+      !revised.is_torn &&
+      (set->holding.can_change_shard ? revised.corrections != version.corrections
+                                     : set->holding.joins_in_shards && revised.joined != version.joined);
   PaneSnapshot holding = set->holding;
   holding.last_erasure = erasure;
   // A revision can be skipped. A final or a read cannot, and the limit on the set bounds what it takes.
@@ -612,8 +610,7 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
   for (const auto& [binding, outlet] : due) {
     const Duration period = binding->view->revise_every();
     const Duration step = std::min(period, is_idle && changed.empty() ? cadence.idle_period() : kLivePaneMax);
-    outlet->revise_at =
-        cadence.after(due_at, changed.contains(binding->view->id()) ? period : step, step);
+    outlet->revise_at = cadence.after(due_at, changed.contains(binding->view->id()) ? period : step, step);
     // Revisions that the shards make at different moments would never agree.
     if (has_moves && changed.contains(binding->view->id()))
       outlet->revise_at = cadence.after(due_at, step, period);

@@ -146,8 +146,8 @@ void cancel_out(LoggedRows& added, LoggedRows& removed, const partition::TableDe
   const std::span<const uint32_t> key = table.key;
   std::vector<partition::LoggedChanges> net_added;
   std::vector<partition::LoggedChanges> net_removed;
-  for (Share share{key, table.event_time, count_shares(added, removed, node_bytes)}; share.number < share.count;
-       ++share.number) {
+  for (Share share{key, table.event_time, count_shares(added, removed, node_bytes)};
+       share.number < share.count; ++share.number) {
     expr::GroupTable known(types_of(lsm::project(BatchBuilder(added.types).view(), key)));
     const Side came(added, false, share, known);
     const Side went(removed, true, share, known);

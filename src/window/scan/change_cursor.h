@@ -19,7 +19,8 @@ partition::LoggedChanges removals_of(const partition::LoggedChanges& entry);
 
 // Given the entries that add rows and the removals_of() those that remove some, leaves the `rows` of each
 // with the difference between the first state and the last. A row that came and went in between is in
-// neither. The entries' counts order the changes of a key. The less memory the node has, the more passes that takes.
+// neither. The entries' counts order the changes of a key. The less memory the node has, the more passes that
+// takes.
 void cancel_out(LoggedRows& added, LoggedRows& removed, const partition::TableDef& table, size_t node_bytes);
 
 // Gives the inputs of the rows within `time`. The widener must outlive it.

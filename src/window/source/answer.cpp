@@ -24,7 +24,8 @@ Cuts open_cuts(const PaneSet& set, TimeRange range, const Standing& standing = {
   for (const Standing::Piece& piece : standing.pieces) ends.push_back(piece.end);
   return [cuts = cuts_for(set, range, {{range.begin, range.end + kLivePaneMax}}), ends](Timestamp time) {
     TimeRange pane = cuts(time);
-    for (const Timestamp end : ends) pane = intersection(pane, time < end ? TimeRange{.end = end} : TimeRange{end});
+    for (const Timestamp end : ends)
+      pane = intersection(pane, time < end ? TimeRange{.end = end} : TimeRange{end});
     return pane;
   };
 }
@@ -63,8 +64,12 @@ class Answer {
     const ChangePositions positions = positions_of(views_);
     const TimeRanges moved = moved_after(terms_.level.restated, views_);
     for (size_t i = 0; i < sets.size(); ++i) {
-      const Set set{*sets[i].set, sets[i], wanted[i], scans_.of(terms_.table, wanted[i].set),
-                    context_.costs->of(terms_.table, wanted[i].set), found_[i]};
+      const Set set{*sets[i].set,
+                    sets[i],
+                    wanted[i],
+                    scans_.of(terms_.table, wanted[i].set),
+                    context_.costs->of(terms_.table, wanted[i].set),
+                    found_[i]};
       set.recent.is_slow |= terms_.is_apart;
       if (set.cost->is_suspended() || set.recent.is_slow != terms_.is_apart) {
         set.found = {.is_too_much = true,
@@ -122,9 +127,8 @@ class Answer {
     // Removed rows may be just what has made it stale.
     for (const TimeRange stale : wanted.held.stale.list) plan_base(set, stale, sealed_cuts, false);
 
-    if (is_empty(wanted.held.range) || std::ranges::all_of(views_, [](const Snapshot& view) {
-          return view.header.change_count == 0;
-        }))
+    if (is_empty(wanted.held.range) ||
+        std::ranges::all_of(views_, [](const Snapshot& view) { return view.header.change_count == 0; }))
       return;
     const auto changes = changes_since(set, Standing::of_sealed(wanted.held.positions, views_));
     TimeRanges patched{{wanted.held.range}};
@@ -132,8 +136,9 @@ class Answer {
     for (const TimeRange range : patched.list) {
       for (const TimeRange marked : changes->marked.within(range).list)
         set.found.changes.marked.add(widened_to_edges(set.def, marked));
-      plan_delta(set, changes, range, [&](TimeRange time) { return cuts_for(set.def, time); },
-                 set.found.changes.deltas, Failing::kMarked);
+      plan_delta(
+          set, changes, range, [&](TimeRange time) { return cuts_for(set.def, time); },
+          set.found.changes.deltas, Failing::kMarked);
     }
   }
 
@@ -151,17 +156,20 @@ class Answer {
     TimeRange range{open.held.front().range.begin, open.held.back().range.end};
     if (const TimeRanges marked = changes->marked.within(range); !marked.empty())
       found.unknown_from = marked.list.front().begin;
-    plan_delta(set, changes, range, [&](TimeRange time) { return open_cuts(set.def, time, standing); },
-               set.found.changes.deltas, Failing::kUnknown);
+    plan_delta(
+        set, changes, range, [&](TimeRange time) { return open_cuts(set.def, time, standing); },
+        set.found.changes.deltas, Failing::kUnknown);
   }
 
   // It takes what it can from bases that were scanned for other shards, with the changes since on top.
-  void plan_base(const Set& set, TimeRange range, const std::function<Cuts(TimeRange)>& cuts, bool takes_removals) {
+  void plan_base(const Set& set, TimeRange range, const std::function<Cuts(TimeRange)>& cuts,
+                 bool takes_removals) {
     if (is_empty(range)) return;
     TimeRanges lacking{{range}};
     const bool is_slice = set.wanted.open && range == set.wanted.open->slice;
     for (const SharedPart& part : auto(set.recent.parts) | std::views::reverse) {
-      if (!is_base(*part) || !part->pass.range.overlaps(range) || (is_slice && !part->is_fine) || !can_wait_for(*part))
+      if (!is_base(*part) || !part->pass.range.overlaps(range) || (is_slice && !part->is_fine) ||
+          !can_wait_for(*part))
         continue;
       for (const TimeRange time : lacking.within(part->pass.range).list) {
         if (!part->has(time) || !bring_up(set, *part, time, takes_removals)) continue;
@@ -184,15 +192,18 @@ class Answer {
     if (*base.origin == *origin_) return true;
     if (!base.origin->leads_to(*origin_, time)) return false;
     const auto changes = changes_since(set, Standing::of_open({{OpenPanes{time, base.origin->cut}}}, views_));
-    if (changes->marked.overlaps(time) || (!takes_removals && changes->removed_times.overlaps(time))) return false;
-    plan_delta(set, changes, time, [&](TimeRange some) { return open_cuts(set.def, some); }, set.found.panes,
-               Failing::kAll);
+    if (changes->marked.overlaps(time) || (!takes_removals && changes->removed_times.overlaps(time)))
+      return false;
+    plan_delta(
+        set, changes, time, [&](TimeRange some) { return open_cuts(set.def, some); }, set.found.panes,
+        Failing::kAll);
     return true;
   }
 
   // Shards hold different lengths of history, so a part has just the time that the rows are in.
   void plan_delta(const Set& set, const std::shared_ptr<const ChangesSince>& changes, TimeRange range,
-                  const std::function<Cuts(TimeRange)>& cuts, std::vector<PackedPane>& added, Failing failing) {
+                  const std::function<Cuts(TimeRange)>& cuts, std::vector<PackedPane>& added,
+                  Failing failing) {
     for (const bool is_of_removed : {false, true}) {
       const TimeRanges times = (is_of_removed ? changes->removed_times : changes->added_times).within(range);
       if (times.empty()) continue;
@@ -221,7 +232,8 @@ class Answer {
       const auto place = tail.after.find(view.partition);
       if (place == tail.after.end()) continue;
       after[view.partition] = place->second.index;
-      set.found.open.is_tail_refused |= !has_only_gained(view, place->second, time, !set.def.dimensions.empty());
+      set.found.open.is_tail_refused |=
+          !has_only_gained(view, place->second, time, !set.def.dimensions.empty());
     }
     if (set.found.open.is_tail_refused) return;
     const auto known = std::ranges::find_if(set.recent.parts, [&](const SharedPart& part) {
@@ -263,7 +275,8 @@ class Answer {
     return part;
   }
 
-  void use(const SharedPart& part, TimeRange time, const Set& set, std::vector<PackedPane>& panes, Failing failing) {
+  void use(const SharedPart& part, TimeRange time, const Set& set, std::vector<PackedPane>& panes,
+           Failing failing) {
     ++part->users;
     uses_.push_back({part, time, &set.found, &panes, failing});
   }
@@ -304,24 +317,28 @@ class Answer {
 
 }  // namespace
 
-std::shared_ptr<const Origin> newest_base(RecentScans& scans, const PullPanes& request, const Origin& latest) {
+std::shared_ptr<const Origin> newest_base(RecentScans& scans, const PullPanes& request,
+                                          const Origin& latest) {
   std::shared_ptr<const Origin> newest;
   for (const PanesWanted& wanted : request.sets) {
     for (const SharedPart& part : scans.of(request.terms.table, wanted.set).parts) {
       const TimeRange time = part->pass.range;
       const auto reaches = [time](TimeRange range) { return !is_empty(intersection(time, range)); };
       if (part->origin == newest || !is_base(*part) ||
-          !(reaches(wanted.range) || wanted.held.stale.overlaps(time) || (wanted.open && reaches(wanted.open->slice))))
+          !(reaches(wanted.range) || wanted.held.stale.overlaps(time) ||
+            (wanted.open && reaches(wanted.open->slice))))
         continue;
-      if (part->origin->leads_to(latest, time) && (!newest || newest->leads_to(*part->origin, {.end = kBeginningOfTime})))
+      if (part->origin->leads_to(latest, time) &&
+          (!newest || newest->leads_to(*part->origin, {.end = kBeginningOfTime})))
         newest = part->origin;
     }
   }
   return newest;
 }
 
-Task<std::vector<PanesFound>> answer_merger(const Context& context, RecentScans& scans, const PullPanes& request,
-                                            std::span<const KnownSet> sets, const RecentSnapshots::Taken& taken) {
+Task<std::vector<PanesFound>> answer_merger(const Context& context, RecentScans& scans,
+                                            const PullPanes& request, std::span<const KnownSet> sets,
+                                            const RecentSnapshots::Taken& taken) {
   Answer answer(context, scans, request, taken);
   co_return co_await answer.find(request.sets, sets);
 }

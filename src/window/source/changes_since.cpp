@@ -25,7 +25,8 @@ Standing Standing::of_open(std::span<const OpenPanes> held, std::span<const Snap
   for (const OpenPanes& panes : held) {
     Piece& piece = standing.pieces.emplace_back(&panes == &held.back() ? kEndOfTime : panes.range.end);
     for (const Snapshot& view : views) {
-      if (const auto known = panes.cut.find(view.partition); known != panes.cut.end()) piece.cut.insert(*known);
+      if (const auto known = panes.cut.find(view.partition); known != panes.cut.end())
+        piece.cut.insert(*known);
     }
   }
   return standing;

@@ -40,7 +40,8 @@ PaneSource::PaneSource(const Context& context) : context_(context) {}
 Task<PullPanes::Reply> PaneSource::answer(PullPanes request, std::vector<KnownSet> sets) {
   PullTerms& terms = request.terms;
   std::set<partition::TableId> joined;
-  for (const KnownSet& known : sets) joined.insert(known.set->dimensions.begin(), known.set->dimensions.end());
+  for (const KnownSet& known : sets)
+    joined.insert(known.set->dimensions.begin(), known.set->dimensions.end());
   terms.level.joins = !joined.empty();
   terms.level.dimensions.assign(joined.begin(), joined.end());
   const std::shared_ptr<RecentSnapshots::Meeting> meeting = co_await snapshots_.meet(terms);
@@ -58,10 +59,10 @@ Task<PullPanes::Reply> PaneSource::answer(PullPanes request, std::vector<KnownSe
       const auto seal = sealing_.emplace(sealing_.end(), terms.table, context_.runtime.now(), terms.is_apart);
       sealing = on_release([this, seal] { sealing_.erase(seal); });
     }
-    const auto latest =
-        std::make_shared<RecentSnapshots::Taken>(terms.table, terms.level, next_id, asked_at, std::move(views));
-    const RecentSnapshots::SharedTaken taken =
-        snapshots_.choose(request, meeting.get(), latest, newest_base(scans_, request, *latest->origin).get());
+    const auto latest = std::make_shared<RecentSnapshots::Taken>(terms.table, terms.level, next_id, asked_at,
+                                                                 std::move(views));
+    const RecentSnapshots::SharedTaken taken = snapshots_.choose(
+        request, meeting.get(), latest, newest_base(scans_, request, *latest->origin).get());
     reply.sets = co_await answer_merger(context_, scans_, request, sets, *taken);
     reply.cut = taken->origin->cut;
     note_latest(latest->views, reply.sets);
@@ -89,7 +90,8 @@ Task<std::vector<Snapshot>> PaneSource::read(const PullPanes& request, PullPanes
   for (const Snapshot& view : views.served) {
     reply.served.push_back(view.partition);
     reply.cutoff = std::max(reply.cutoff, view.header.cutoff);
-    reply.is_consistent &= terms.purpose == Purpose::kRefresh || view.header.last_loss <= terms.level.restated;
+    reply.is_consistent &=
+        terms.purpose == Purpose::kRefresh || view.header.last_loss <= terms.level.restated;
   }
   // A leader that has been deposed may not know it yet.
   reply.is_consistent &= !is_ahead_of(request, views.served);

@@ -106,7 +106,8 @@ class Job {
   };
 
   Priority priority() const {
-    return pace_.gives_way && pace_.gives_way() ? std::max(pace_.priority, Priority::kRevision) : pace_.priority;
+    return pace_.gives_way && pace_.gives_way() ? std::max(pace_.priority, Priority::kRevision)
+                                                : pace_.priority;
   }
 
   Task<> pack_all() {
@@ -128,9 +129,9 @@ class Job {
     std::vector<std::move_only_function<std::vector<SplitPane>()>> works;
     works.reserve(targets.size());
     for (auto& [pass, filler, place, noted] : targets)
-      works.emplace_back(timed(pass->cost, pass->work, [filler = std::move(filler), count = pass->shard_count] {
-        return filler->take_panes(count);
-      }));
+      works.emplace_back(timed(
+          pass->cost, pass->work,
+          [filler = std::move(filler), count = pass->shard_count] { return filler->take_panes(count); }));
     auto packed = co_await offload(context_.runtime, priority(), [works = std::move(works)]() mutable {
       std::vector<std::vector<SplitPane>> all;
       all.reserve(works.size());
@@ -167,9 +168,10 @@ class Job {
     std::chrono::nanoseconds balance{};
     for (const auto& [pass, filler, place, noted] : fillers_) {
       const Scan::Cost cost = scan.cost_of(place);
-      const bool is_dear = cost.work >= kDearWorkMin * cost.records &&
-                           (cost.least >= kDear || (pass->is_unprivileged && pace_.priority != Priority::kScan &&
-                                                    (cost.least >= kDearForReaders || cost.most >= kDear)));
+      const bool is_dear =
+          cost.work >= kDearWorkMin * cost.records &&
+          (cost.least >= kDear || (pass->is_unprivileged && pace_.priority != Priority::kScan &&
+                                   (cost.least >= kDearForReaders || cost.most >= kDear)));
       balance += (cost.least + cost.most) * (is_dear ? 1 : -1);
       if (is_dear) dear.push_back(pass);
     }
@@ -266,7 +268,8 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
     std::vector<std::vector<Source>> shares(std::clamp<size_t>(worth, 1, sources.size()));
     for (size_t i = 0; i < sources.size(); ++i) shares[i % shares.size()].push_back(sources[i]);
     for (std::vector<Source>& share : shares)
-      running.push_back(jobs.emplace_back(context, team.passes, pace).run(std::move(share), time, event_time));
+      running.push_back(
+          jobs.emplace_back(context, team.passes, pace).run(std::move(share), time, event_time));
   }
   co_await when_all(context.runtime, std::move(running));
 }
@@ -309,9 +312,10 @@ Task<> run_passes(const Context& context, partition::TableId table, std::vector<
   for (Pass* pass : passes) {
     const auto shared = std::ranges::find_if(groups, [pass](const auto& group) {
       return group.first[0]->logged == pass->logged && group.first[0]->after == pass->after &&
- (pass->logged || pass->range.begin < group.second.end);
+             (pass->logged || pass->range.begin < group.second.end);
     });
-    auto& [members, time] = shared != groups.end() ? *shared : groups.emplace_back(std::vector<Pass*>(), pass->range);
+    auto& [members, time] =
+        shared != groups.end() ? *shared : groups.emplace_back(std::vector<Pass*>(), pass->range);
     members.push_back(pass);
     time = hull(time, pass->range);
   }

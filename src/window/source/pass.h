@@ -46,8 +46,8 @@ struct Pace {
   std::function<bool()> gives_way;
 };
 
-// Passes that read the same rows of the change logs, or stored records from the same positions that overlap in
-// time, share a scan. Only a ScanQueue calls it.
+// Passes that read the same rows of the change logs, or stored records from the same positions that overlap
+// in time, share a scan. Only a ScanQueue calls it.
 Task<> run_passes(const Context& context, partition::TableId table, std::vector<Pass*> passes,
                   std::span<const partition::Snapshot> views, Pace pace);
 

@@ -216,12 +216,12 @@ struct PanesFound {
   std::vector<PackedPane> panes;
   Retired<uint32_t, 8> receipts_honoured;
   Retired<std::vector<Receipt>, 8> receipts;
-  bool is_too_much = false;       // For the memory of a node on the way. There are then no panes.
-  std::optional<Error> error;     // With that, if it is rather that the set cannot run on such a node.
-  bool is_slow = false;           // Or that others should not wait for it. Ask again apart.
-  ChangesFound changes;           // With a seal.
-  bool is_suspended = false;      // With is_too_much, if it is rather for lack of processors.
-  Duration processor_time{};      // That the set has taken on the leaders, and no merger has been told of.
+  bool is_too_much = false;    // For the memory of a node on the way. There are then no panes.
+  std::optional<Error> error;  // With that, if it is rather that the set cannot run on such a node.
+  bool is_slow = false;        // Or that others should not wait for it. Ask again apart.
+  ChangesFound changes;        // With a seal.
+  bool is_suspended = false;   // With is_too_much, if it is rather for lack of processors.
+  Duration processor_time{};   // That the set has taken on the leaders, and no merger has been told of.
   Since<8> since_8;
   OpenFound open;  // If the pull asked for any.
 };
@@ -259,7 +259,7 @@ struct PullTerms {
   Since<8> since_8;
   std::vector<NamedVersion> versions;  // With that.
   std::optional<Cut> at;  // With kOnce and `as_of`: the very snapshots, since open panes are to be read.
-  Pacing pacing;  // With kOnce.
+  Pacing pacing;          // With kOnce.
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.

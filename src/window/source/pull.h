@@ -20,7 +20,7 @@ struct Pull {
 };
 
 struct Pulled {
-  std::vector<PanesFound> sets;  // For each set asked for.
+  std::vector<PanesFound> sets;                 // For each set asked for.
   std::vector<partition::PartitionId> missing;  // In order.
   Timestamp cutoff = kBeginningOfTime;          // See PullPanes.
   bool is_consistent = true;

@@ -40,7 +40,8 @@ bool Origin::leads_to(const Origin& later, TimeRange time) const {
 
 bool RecentScans::Part::has(TimeRange time) const {
   const auto is_cut_at = [this](Timestamp at) {
-    return at == pass.range.begin || at == pass.range.end || (pass.range.contains(at) && pass.cuts(at).begin == at);
+    return at == pass.range.begin || at == pass.range.end ||
+           (pass.range.contains(at) && pass.cuts(at).begin == at);
   };
   return is_cut_at(time.begin) && is_cut_at(time.end);
 }
@@ -64,7 +65,8 @@ std::shared_ptr<const ChangesSince> RecentScans::changes_since(const partition::
   // The sets of one pull mostly ask alike, so the newest come first.
   auto found = std::ranges::find_if(logged_ | std::views::reverse, [&](const Logged& one) {
     return one.table == table.id && (one.origin == origin || *one.origin == *origin) && one.after == after &&
-           one.changes->added->dimensions == joined && one.changes->added->types.size() == table.schema.size();
+           one.changes->added->dimensions == joined &&
+           one.changes->added->types.size() == table.schema.size();
   });
   Logged& logged = found != logged_.rend()
                        ? *found
@@ -119,7 +121,8 @@ Task<> RecentScans::run(ScanQueue::Order order, std::span<const SharedPart> part
       std::erase(set.parts, part);
       continue;
     }
-    for (const PackedPane& pane : pass.panes | std::views::join) part->bytes += kPaneOverheadBytes + pane.cells.size();
+    for (const PackedPane& pane : pass.panes | std::views::join)
+      part->bytes += kPaneOverheadBytes + pane.cells.size();
     bytes_ += part->bytes;
   }
   charge_.set(bytes_);
@@ -134,14 +137,14 @@ Task<> RecentScans::cancel_out_rows(partition::TableId table, std::span<const Sh
     if (!first->changes || first->pass.logged) continue;
     std::array rows{first->changes->added, first->changes->removed};
     if (!rows[1]->entries.empty()) {
-      rows = co_await offload(context_.runtime, priority,
-                              [rows, def = context_.router.table(table),
-                               bytes = context_.runtime.memory().limit_bytes()] {
-                                const auto added = std::make_shared<LoggedRows>(*rows[0]);
-                                const auto removed = std::make_shared<LoggedRows>(*rows[1]);
-                                cancel_out(*added, *removed, *def, bytes);
-                                return decltype(rows){added, removed};
-                              });
+      rows = co_await offload(
+          context_.runtime, priority,
+          [rows, def = context_.router.table(table), bytes = context_.runtime.memory().limit_bytes()] {
+            const auto added = std::make_shared<LoggedRows>(*rows[0]);
+            const auto removed = std::make_shared<LoggedRows>(*rows[1]);
+            cancel_out(*added, *removed, *def, bytes);
+            return decltype(rows){added, removed};
+          });
     }
     for (const SharedPart& part : parts) {
       if (part->changes == first->changes) part->pass.logged = rows[part->is_of_removed ? 1 : 0];
@@ -155,7 +158,8 @@ bool RecentScans::is_wanted(const Part& part) const {
   if (!part.is_done()) {
     const auto is_served = [&](const SharedView& view) { return window::bind(view, *part.set) != nullptr; };
     return unused <= kKeptWhenShortFor ||
-           (unused <= kKeptFor && std::ranges::any_of(context_.views.of_table(part.set->def.table), is_served));
+           (unused <= kKeptFor &&
+            std::ranges::any_of(context_.views.of_table(part.set->def.table), is_served));
   }
   if (charge_.is_excessive()) return false;
   const bool is_fetched = part.fetched_by.size() >= part.pass.shard_count;

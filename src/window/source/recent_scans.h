@@ -1,5 +1,5 @@
-// What a leader has lately scanned for mergers, packed for every shard. The first shard to ask causes the scan,
-// and the others wait for it or find it here.
+// What a leader has lately scanned for mergers, packed for every shard. The first shard to ask causes the
+// scan, and the others wait for it or find it here.
 //
 // Nothing here is ever updated, and losing any of it costs only a scan.
 #pragma once
@@ -67,11 +67,11 @@ class RecentScans {
   Set& of(partition::TableId table, PaneSetId set);
   // From `after` to `views`, which are at `origin`. Those who ask alike get the same, and so share its scans.
   std::shared_ptr<const ChangesSince> changes_since(const partition::TableDef& table, const Standing& after,
-                                              const std::shared_ptr<const Origin>& origin,
-                                              std::span<const partition::Snapshot> views,
-                                              const std::set<partition::TableId>& joined);
-  // Scans for new parts, which have one urgency. That goes on for a while if nobody waits, since a merger that
-  // has given up will ask again.
+                                                    const std::shared_ptr<const Origin>& origin,
+                                                    std::span<const partition::Snapshot> views,
+                                                    const std::set<partition::TableId>& joined);
+  // Scans for new parts, which have one urgency. That goes on for a while if nobody waits, since a merger
+  // that has given up will ask again.
   void start(const PullTerms& terms, std::vector<SharedPart> parts, std::vector<partition::Snapshot> views);
 
  private:
@@ -89,7 +89,8 @@ class RecentScans {
   };
 
   Task<> run(ScanQueue::Order order, std::span<const SharedPart> parts);
-  Task<> cancel_out_rows(partition::TableId table, std::span<const SharedPart> parts, Priority priority) const;
+  Task<> cancel_out_rows(partition::TableId table, std::span<const SharedPart> parts,
+                         Priority priority) const;
   bool is_wanted(const Part& part) const;
   void trim();
   Task<> tend();

@@ -19,7 +19,8 @@ bool will_do(const Taken& earlier, const Taken& latest, const PullPanes& request
   return earlier.table == latest.table && earlier.next_id == latest.next_id &&
          had.sealed_through >= wanted.sealed_through && had.restated >= wanted.restated &&
          earlier.origin->traced_before >= wanted.read_through &&
-         std::ranges::includes(had.dimensions, wanted.dimensions) && has_dimensions(wanted.dimensions, earlier.views) &&
+         std::ranges::includes(had.dimensions, wanted.dimensions) &&
+         has_dimensions(wanted.dimensions, earlier.views) &&
          earlier.origin->leads_to(*latest.origin, {.end = kBeginningOfTime}) &&
          !is_ahead_of(request, earlier.views);
 }
@@ -44,9 +45,10 @@ bool is_unchanged_since(const CutPosition& place, const Snapshot& view) {
 bool is_ahead_of(const PullPanes& request, std::span<const Snapshot> views) {
   return std::ranges::any_of(request.sets, [&](const PanesWanted& set) {
     if (is_ahead_of(set.held.positions, views)) return true;
-    return set.open &&
-           ((set.open->tail && is_ahead_of(set.open->tail->after, views)) ||
-            std::ranges::any_of(set.open->held, [&](const OpenPanes& held) { return is_ahead_of(held.cut, views); }));
+    return set.open && ((set.open->tail && is_ahead_of(set.open->tail->after, views)) ||
+                        std::ranges::any_of(set.open->held, [&](const OpenPanes& held) {
+                          return is_ahead_of(held.cut, views);
+                        }));
   });
 }
 
@@ -91,7 +93,8 @@ RecentSnapshots::SharedTaken RecentSnapshots::use(SharedTaken taken) {
   ++kept->users;
   kept->expiry = {};
   return {on_release([this, kept] {
-            if (--kept->users == 0) kept->expiry = runtime_.after(kept_for_, [this, kept] { kept_.erase(kept); });
+            if (--kept->users == 0)
+              kept->expiry = runtime_.after(kept_for_, [this, kept] { kept_.erase(kept); });
           }),
           taken.get()};
 }

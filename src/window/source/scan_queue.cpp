@@ -28,8 +28,8 @@ bool are_same(std::span<const Snapshot> some, std::span<const Snapshot> others) 
 // Readers' pulls have been joined before they come here, and a backlog is pulled for all its sets at once.
 bool is_shareable(const Order& order) {
   return !order.is_apart && order.urgency != Urgency::kHistory &&
-         std::ranges::none_of(order.passes,
-                              [](const auto& pass) { return pass->compiled_set->recent_cells > kLargeCells; });
+         std::ranges::none_of(
+             order.passes, [](const auto& pass) { return pass->compiled_set->recent_cells > kLargeCells; });
 }
 
 Priority priority_of(Urgency urgency) {
@@ -56,7 +56,8 @@ std::shared_ptr<ScanQueue::Batch> ScanQueue::join(const Order& order) {
   for (const std::weak_ptr<Batch>& open : open_) {
     std::shared_ptr<Batch> batch = open.lock();
     Order& all = batch->order;
-    if (all.table != order.table || all.urgency != order.urgency || !are_same(all.views, order.views)) continue;
+    if (all.table != order.table || all.urgency != order.urgency || !are_same(all.views, order.views))
+      continue;
     all.passes.insert(all.passes.end(), order.passes.begin(), order.passes.end());
     return batch;
   }
@@ -96,7 +97,7 @@ Task<> ScanQueue::run(Batch& batch) {
   std::erase_if(open_, is_this);
 
   // Slow sets share the workers.
-  const std::shared_ptr<void> counted = order.is_apart                     ? count_in(running_apart_)
+  const std::shared_ptr<void> counted = order.is_apart                      ? count_in(running_apart_)
                                         : order.urgency == Urgency::kFinals ? count_in(finals_running_)
                                                                             : nullptr;
   const size_t workers = context_.runtime.worker_count() / (order.is_apart ? running_apart_ : 1);

@@ -84,7 +84,8 @@ Task<std::expected<std::vector<Result<KnownSet>>, std::vector<PaneSetId>>> PaneS
 }
 
 Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find, std::string_view step) {
-  // A merger of 0.5.1 then drops its open panes. It would add any that came without a receipt to its next seal.
+  // A merger of 0.5.1 then drops its open panes. It would add any that came without a receipt to its next
+  // seal.
   if (request.terms.purpose == PullTerms::Purpose::kRefresh) {
     check_known(context_, request.terms.table);
     const size_t count = std::exchange(request.sets, {}).size();
@@ -119,7 +120,9 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find, std
       is_for_finals(request) ? std::optional(request.terms.level.sealed_through) : slice_end;
   const Instant began = context_.runtime.now();
   PullPanes::Reply reply = co_await find(std::move(request), runnable);
-  if (through > kBeginningOfTime) log_milestone(fmt::format("{}{}", slice_end ? "base_" : "", step), *through, context_.runtime.now() - began);
+  if (through > kBeginningOfTime)
+    log_milestone(fmt::format("{}{}", slice_end ? "base_" : "", step), *through,
+                  context_.runtime.now() - began);
   reply.sets.resize(runnable.size());
   for (size_t i = 0; i < sets->size(); ++i) {
     if (!(*sets)[i])

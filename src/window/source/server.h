@@ -26,8 +26,7 @@ class PaneServer {
   // Has `find` answer the request without the sets that cannot run on this node.
   Task<PullPanes::Reply> answer_with(PullPanes request, Find find, std::string_view step);
   // The request's sets, or else the ids of those that it must spell out.
-  Task<std::expected<std::vector<Result<KnownSet>>, std::vector<PaneSetId>>> recall(
-      const PullPanes& request);
+  Task<std::expected<std::vector<Result<KnownSet>>, std::vector<PaneSetId>>> recall(const PullPanes& request);
 
   const Context& context_;
   std::map<PaneSetId, Remembered> sets_;

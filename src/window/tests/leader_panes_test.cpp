@@ -93,16 +93,18 @@ class LeaderPanes : public ClusterTest {
   PullPanes request_of(const Merger& merger, PanesWanted wanted) const {
     wanted.set = set->id;
     wanted.def = set->encoded;
-    const partition::ReadLevel level{
-        .sealed_through = std::max(merger.sealed_through, wanted.range.end),
-        .read_through = wanted.open && !is_empty(wanted.open->slice) ? wanted.open->slice.end : kBeginningOfTime};
+    const partition::ReadLevel level{.sealed_through = std::max(merger.sealed_through, wanted.range.end),
+                                     .read_through = wanted.open && !is_empty(wanted.open->slice)
+                                                         ? wanted.open->slice.end
+                                                         : kBeginningOfTime};
     return {{table->id, Purpose::kSeal, merger.shard, level}, table->partition_ids(), {std::move(wanted)}};
   }
 
   Found ask_all(const PullPanes& request) {
     Found all;
     for (const Node& node : nodes) {
-      PullPanes::Reply reply = or_throw(world->run(router->rpc().call(node.machine->address(), request, 1min)));
+      PullPanes::Reply reply =
+          or_throw(world->run(router->rpc().call(node.machine->address(), request, 1min)));
       EXPECT_TRUE(reply.is_consistent);
       if (!reply.sets.empty()) all.add(std::move(reply.sets[0]));
       all.cut.merge(reply.cut);
@@ -132,7 +134,8 @@ class LeaderPanes : public ClusterTest {
     const TimeRange slice{merger.read_through(), end};
     if (is_empty(slice)) return;
     const TimeRange none{merger.sealed_through, merger.sealed_through};
-    const Found found = ask_all(request_of(merger, {.range = none, .held = {none}, .open = {{.slice = slice}}}));
+    const Found found =
+        ask_all(request_of(merger, {.range = none, .held = {none}, .open = {{.slice = slice}}}));
     EXPECT_THAT(found.changes.removed, testing::IsEmpty());
     add(found.panes, merger.totals);
     merger.open.push_back({slice, found.cut});
@@ -146,9 +149,10 @@ class LeaderPanes : public ClusterTest {
     const Timestamp through = std::max(merger.read_through(), end);
     if (!is_empty(base)) merger.tail_at.clear();
     if (merger.tail_at.empty()) merger.tail.clear();
-    PullPanes request = request_of(merger, {.range = base,
-                                            .held = {{kBegin, merger.sealed_through}, merger.positions, stale},
-                                            .open = {{.held = merger.open}}});
+    PullPanes request =
+        request_of(merger, {.range = base,
+                            .held = {{kBegin, merger.sealed_through}, merger.positions, stale},
+                            .open = {{.held = merger.open}}});
     if (with_tail) request.sets[0].open->tail = {through, merger.tail_at};
     const Found found = ask_all(request);
     ASSERT_FALSE(found.is_too_much);
@@ -163,7 +167,8 @@ class LeaderPanes : public ClusterTest {
     merger.positions = found.changes.positions;
     merger.sealed_through = end;
     stale = found.changes.marked;
-    const Timestamp known = found.open.unknown_from < through ? floor_to(found.open.unknown_from, kPane) : through;
+    const Timestamp known =
+        found.open.unknown_from < through ? floor_to(found.open.unknown_from, kPane) : through;
     stale.add({known, end});
     merger.open.clear();
     if (known > end) merger.open.push_back({{end, known}, found.cut});
@@ -310,7 +315,8 @@ TEST_F(LeaderPanes, OfDifferentSetsShareAScanIfTheirPullsComeTogether) {
     or_throw(co_await router->rpc().call(nodes[0].machine->address(), request, 1min));
   };
   for (const char* key : {"meter", "tariff", "district"}) {
-    set = std::make_shared<PaneSet>(PaneSetDef{.table = table->id, .windows = {{kPane, kPane}}, .keys = {col(key)}});
+    set = std::make_shared<PaneSet>(
+        PaneSetDef{.table = table->id, .windows = {{kPane, kPane}}, .keys = {col(key)}});
     const PullPanes request = request_of({}, {.range = {kBegin, kBegin + 10s}});
     pulls.spawn(pull(request));
   }
@@ -322,10 +328,12 @@ TEST_F(LeaderPanes, OfDifferentSetsShareAScanIfTheirPullsComeTogether) {
 TEST_F(LeaderPanes, AreRefusedToARefreshOfTheLastRelease) {
   form_with_set(1);
   write_within({kBegin, kBegin + 10s}, 20);
-  PullPanes refresh{{table->id, Purpose::kRefresh}, table->partition_ids(), {{set->id, {}, {.begin = kBegin}}}};
+  PullPanes refresh{
+      {table->id, Purpose::kRefresh}, table->partition_ids(), {{set->id, {}, {.begin = kBegin}}}};
   const Address node = nodes[0].machine->address();
-  for (const PullPanes::Reply& reply : {or_throw(world->run(router->rpc().call(node, refresh, 5s))),
-                                        or_throw(world->run(router->rpc().call(node, GatherPanes{refresh, 1s}, 5s)))}) {
+  for (const PullPanes::Reply& reply :
+       {or_throw(world->run(router->rpc().call(node, refresh, 5s))),
+        or_throw(world->run(router->rpc().call(node, GatherPanes{refresh, 1s}, 5s)))}) {
     EXPECT_EQ(reply.served, table->partition_ids());
     EXPECT_TRUE(reply.sets.at(0).is_too_much);
   }
@@ -350,7 +358,9 @@ TEST_F(LeaderPanes, AreNotReadAgainBecauseOnePartitionIsSlowToLogItsSeal) {
   TaskScope sealing;
   sealing.spawn(move_seal());
   const PullPanes request = request_of({}, {.range = {kBegin, kBegin + 10s}});
-  const auto pull_now = [&]() -> Task<> { std::ignore = co_await router->rpc().call(slow->front(), request, 1min); };
+  const auto pull_now = [&]() -> Task<> {
+    std::ignore = co_await router->rpc().call(slow->front(), request, 1min);
+  };
   for (int i = 0; i < 100; ++i, world->run_for(50ms)) sealing.spawn(pull_now());
   EXPECT_FALSE(ask_all(request).panes.empty());
   EXPECT_EQ(scanned(), 300);

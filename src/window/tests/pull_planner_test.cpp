@@ -39,9 +39,8 @@ class Decisions : public testing::Test {
   // From one partition, whose log has reached `index`.
   std::vector<Edit> answer(const PullPlanner::Round& round, PanesFound found = {}, uint64_t index = 1) {
     found.open.partitions = 1;
-    const Pulled pulled{.sets = std::vector(round.pull.sets.size(), found),
-                        .partitions = 1,
-                        .cut = {{0, {.index = index}}}};
+    const Pulled pulled{
+        .sets = std::vector(round.pull.sets.size(), found), .partitions = 1, .cut = {{0, {.index = index}}}};
     std::vector<Edit> edits = merger.absorb(round, pulled, moment());
     merger.end(round, moment());
     return edits;
