@@ -9,10 +9,13 @@ namespace millrace::window {
 Timestamp read_mark_of(const partition::ClockReading& clock, Duration lateness) {
   // A feed's progress goes by the median of its last second, so about half of those records are earlier.
   constexpr Duration kMargin = 1s;
+  // Behind the fastest feed. Or one that is silent would leave all the others' records to the next seal.
+  constexpr Duration kLagMax = 10s;
   // A partition's leader of the last release would log no open changes.
   if (!is_finalized() || clock.marks.seal() == kBeginningOfTime || !clock.event_time) return kBeginningOfTime;
   // Stated progress has no lateness taken off, and may be just behind the records.
-  return floor_to(std::min(clock.marks.seal() + lateness, *clock.event_time) - kMargin, kReadStep);
+  const Timestamp fastest = *clock.event_time;
+  return floor_to(std::clamp(clock.marks.seal() + lateness, fastest - kLagMax, fastest) - kMargin, kReadStep);
 }
 
 TimeRange open_pane_at(const PaneSet& set, Timestamp time) {

@@ -18,7 +18,7 @@ namespace millrace::window {
 inline constexpr Duration kReadStep = 5s;
 
 // How far mergers read ahead of the seal. A record that comes behind the read mark is logged twice, and one
-// that lies beyond it may be read twice. So it follows the slowest feed that is waited for, a little behind.
+// that lies beyond it may be read twice. So it follows the slowest feed that keeps up, a little behind.
 Timestamp read_mark_of(const partition::ClockReading& clock, Duration lateness);
 
 // Which corrections some open panes have, and which state of the dimensions they join.

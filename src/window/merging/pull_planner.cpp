@@ -142,6 +142,10 @@ Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
   invariant(progress.phase == Phase::kRestoring, "a set is restored once");
   const partition::ClockState& marks = moment.clock.marks;
   if (sealed.state.range.end == kBeginningOfTime) sealed.state.changes = changes_from_now(marks);
+  progress.started_at = moment.now;
+  // So a successor adds no tails to the leaders' work before its first slice tells how busy they are.
+  if (const TimeRange range = sealed.state.range; moment.read_mark > marks.seal() && !is_empty(range))
+    note_records(sealed.panes, range.end - range.begin, moment.now);
   return start(progress, std::move(sealed), marks.seal());
 }
 
@@ -382,9 +386,13 @@ void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pu
 
 Pull::Set& PullPlanner::add_update(Progress& progress, Timestamp seal, const Moment& moment,
                                    Pull& pull) const {
-  if (progress.changes.restated != moment.clock.marks.restatements_done())
+  if (progress.changes.restated != moment.clock.marks.restatements_done()) {
+    // A busy table's next seal or revision comes soon enough, unless subscribers wait for changed rows.
+    const bool can_wait = moment.now < busy_until_ && !progress.demand.wants_changes;
     progress.restates_from =
-        moment.now + std::min(kRestatingRestPerSet * std::ssize(sets_), kRestatingRestMax);
+        moment.now +
+        (can_wait ? kUpdateGap : std::min(kRestatingRestPerSet * std::ssize(sets_), kRestatingRestMax));
+  }
   progress.updating = {next_round(), moment.now};
   progress.sealing_through.reset();
   pull.terms.level.sealed_through = std::max(pull.terms.level.sealed_through, seal);
@@ -420,7 +428,6 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
   const bool has_failed = !pulled || !pulled->is_consistent || (!is_refresh && !pulled->missing.empty());
   if (has_failed) lane_of(round).resting_until = moment.now + kRetryDelay;
   if (pulled && is_refresh) missing_ = pulled->missing;
-  if (!has_failed && round.kind == Round::Kind::kSlice) note_records(*pulled, moment.now);
 
   std::vector<Edit> edits;
   for (size_t i = 0; i < round.pull.sets.size(); ++i) {
@@ -443,6 +450,7 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
     } else if (progress.updating.end(round.id)) {
       edit = absorb_seal(progress, round, asked, *found, *pulled, moment);
     } else if (progress.reading.end(round.id)) {
+      note_records(found->panes, kReadStep, moment.now);
       edit = absorb_slice(progress, round, asked.open->slice, *found, *pulled, moment);
     }
     if (edit) edits.push_back(std::move(*edit));

@@ -144,6 +144,7 @@ class PullPlanner {
     Timestamp finals_after = kEndOfTime;
     Instant revise_at = Instant::max();
     Duration revise_every = kLivePaneMax;  // The least.
+    bool wants_changes = false;
   };
 
   PullPlanner(partition::TableId table, Shard shard, Tuning tuning = {})
@@ -288,7 +289,8 @@ class PullPlanner {
     Instant slices_from;
     Duration rest_after_drop{};  // It grows while changes that no delta tells keep coming.
     Instant dropped_at;
-    std::optional<Instant> busy_slice_at;  // When the last slice came, if the table was busy.
+    Instant started_at;
+    std::optional<Instant> slice_at;  // When the last slice came since then.
 
     Awaited refreshing;
     bool refresh_revises = false;  // Whether that round is to allow a revision.
@@ -338,7 +340,7 @@ class PullPlanner {
 
   // These are in pull_planner_open.cpp.
   void start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
-  void note_records(const Pulled& slices, Instant now);
+  void note_records(std::span<const PackedPane> panes, Duration span, Instant now);
   std::optional<Edit> absorb_slice(Progress& progress, const Round& round, TimeRange slice, PanesFound& found,
                                    const Pulled& pulled, const Moment& moment) const;
   static void note_unknown_changes(Progress& progress, Instant now);

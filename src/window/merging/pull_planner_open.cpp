@@ -66,10 +66,11 @@ void PullPlanner::start_slice(Lane lane, std::span<Progress* const> sets, const 
   start_round(Round::Kind::kSlice, lane, std::move(pull), moment, effects);
 }
 
-void PullPlanner::note_records(const Pulled& slices, Instant now) {
-  for (const PanesFound& found : slices.sets) {
-    if (records_in(found.panes) >= tuning_.busy_slice_records) busy_until_ = now + kSliceGapMax;
-  }
+// `panes` cover `span`.
+void PullPlanner::note_records(std::span<const PackedPane> panes, Duration span, Instant now) {
+  const double slices = std::max(1.0 * span / kReadStep, 1.0);
+  if (static_cast<double>(records_in(panes)) >= slices * static_cast<double>(tuning_.busy_slice_records))
+    busy_until_ = now + kSliceGapMax;
 }
 
 std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& round, TimeRange slice,
@@ -84,7 +85,7 @@ std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& r
   }
   if (slice.end < read_mark(moment)) progress.stretches.note_reply(slice, found, pulled.partitions);
   progress.is_large |= is_short && is_large(found.panes);
-  progress.busy_slice_at = moment.now < busy_until_ ? std::optional(moment.now) : std::nullopt;
+  progress.slice_at = moment.now;
   Edit edit = progress.edit(Edit::Kind::kSlice);
   edit.added = std::move(found.panes);
   const OpenTime::Source source{pulled.cut, OpenVersion::of(found.open), round.pull.terms.level.restated};
@@ -111,14 +112,16 @@ PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const 
   if (is_warm(*progress.set, progress.sealed_through, marks.seal()))
     next.at = std::max({progress.demand.revise_at, progress.revises_from, revises_from_});
 
-  const bool has_busy_slices = progress.busy_slice_at &&
-                               (progress.reading || moment.now < *progress.busy_slice_at + kSliceGapMax) &&
+  const Instant last = progress.slice_at.value_or(progress.started_at);
+  const bool has_busy_slices = last < busy_until_ && (progress.reading || moment.now < last + kSliceGapMax) &&
                                moment.clock.event_time <= progress.open.end() + kLeftOutMax;
   if (has_busy_slices && progress.demand.revise_every >= kReadStep && !is_missing_some()) {
     next.has_tail = false;
+    // Its copy may lack records that the last merger has shown.
+    if (!progress.slice_at) return {std::max(last + kSliceGapMax, moment.now + kSkew)};
     // The slice of that moment may have come just before it.
-    if (next.at != Instant::max() && *progress.busy_slice_at + kReadStep / 4 < next.at)
-      next.at = std::max({next.at, *progress.busy_slice_at + kSliceGapMax, moment.now + kSkew});
+    if (next.at != Instant::max() && last + kReadStep / 4 < next.at)
+      next.at = std::max({next.at, last + kSliceGapMax, moment.now + kSkew});
   }
   const bool lacks_erasure =
       progress.last_erasure != progress.asked_erasure && progress.wholly_restated >= progress.asked_erasure;
@@ -221,8 +224,8 @@ void PullPlanner::note_whole_tail(Progress& progress, const Round& round, uint64
   if (progress.whole_tails_left == 0 || begin != progress.open.end() || records == 0 ||
       records > before + before / 8 || moment.read_mark == kBeginningOfTime)
     return;
-  const Timestamp feeds = floor_to(moment.clock.event_time.value(), kReadStep);
-  raised_mark_ = std::min(std::max(floor_to(begin, kReadStep), feeds) + kReadStep, feeds + 2 * kReadStep);
+  raised_mark_ = floor_to(moment.clock.event_time.value(), kReadStep) + 2 * kReadStep;
+  if (raised_mark_ > begin) progress.whole_tails_left = 0;
 }
 
 std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round& round,

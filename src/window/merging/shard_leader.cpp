@@ -254,6 +254,7 @@ void ShardLeader::note_demand(const Set& set) {
     // One that is slow must not keep the set from leaping.
     if (!set.publisher.is_slow(binding->view->id()))
       demand.finals_after = std::min(demand.finals_after, outlet->result_log.through());
+    demand.wants_changes |= outlet->wants_changes();
     if (!outlet->wants_revisions()) continue;
     // It was set by a longer revise_every, if it is later than this.
     outlet->revise_at = std::min(outlet->revise_at,

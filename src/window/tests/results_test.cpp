@@ -36,6 +36,7 @@ TEST_F(Results, FinalsAndRevisionsOfManyViewsMatchARecomputation) {
 }
 
 TEST_F(Results, EachRecordIsScannedOnceForAllViewsOfAPaneSet) {
+  view_tuning.busy_slice_records = 1;  // As on a busy table, revisions read no tail.
   form();
   for (int i = 0; i < 50; ++i) {
     create({.window = {(1 + i % 3) * 10s, 10s},
