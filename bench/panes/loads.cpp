@@ -48,6 +48,33 @@ Load readings(std::string_view kind, const Size& size) {
   return load;
 }
 
+// One of 80 leaders of 200M meters, under twice the views of `mixed`. It sees about five records of a feeder in
+// 5 s, so aggregating shrinks little.
+Load fleet(const Size& size) {
+  constexpr int64_t kLeaders = 80;
+  constexpr int64_t kPeriod = grid::kReportPeriod / kSecond;
+  const int64_t start = micros(kStart);
+  const grid::Workload workload({.seed = size.seed,
+                                 .meters = 200'000'000,
+                                 .begin = start - 2 * kPeriod * kSecond,
+                                 .end = start + size.seconds * kSecond});
+  const int64_t each_second = workload.fleet().meters() / kPeriod;
+  std::vector<std::vector<grid::Delivery>> sent(size.seconds);
+  for (int64_t second = -2 * kPeriod; second < size.seconds; ++second) {
+    for (int64_t i = 0; i < each_second; i += kLeaders) {
+      const grid::ReadingId id{(second + 2 * kPeriod) % kPeriod * each_second + i,
+                               start + second * kSecond + i * kSecond / each_second};
+      const int64_t at = workload.sendings(id).first - start;
+      if (at >= 0 && at / kSecond < size.seconds) sent[at / kSecond].push_back({id});
+    }
+  }
+  Load load{.schema = reading_schema(), .shards = 8};
+  for (const grid::Query& query : grid::mixed_queries(2 * size.views, workload))
+    load.views.push_back(grid::select_sql(query, "t", {}));
+  for (const std::vector<grid::Delivery>& some : sent) load.arrivals.push_back(batch_of(workload.records(some)));
+  return load;
+}
+
 // Small numbers are the most frequent.
 int64_t skewed(Dice& dice, int64_t count) { return dice.below(dice.below(count) + 1); }
 
@@ -207,17 +234,17 @@ Load short_slides(const Size& size) {
   Grammar grammar = requests();
   grammar.slides = {1};
   Load load = drawn(grammar, size);
-  load.seconds_per_refresh = 1;
+  load.seconds_per_scan_max = 1;
   return load;
 }
 
 // The views of `mixed`, with so many records a second.
-Load few_records(size_t records, int seconds_per_refresh, Size size) {
+Load few_records(size_t records, int seconds_per_scan_max, Size size) {
   size.records_per_second = 5000;
   size.seconds *= 10;
   Load load = readings("mixed", size);
   for (Batch& second : load.arrivals) second = second.slice(second.rows - records, second.rows);
-  load.seconds_per_refresh = seconds_per_refresh;
+  load.seconds_per_scan_max = seconds_per_scan_max;
   return load;
 }
 
@@ -225,6 +252,7 @@ const std::map<std::string, std::function<Load(Size)>, std::less<>> kLoads = {
     {"grid", std::bind_front(readings, "grid")},
     {"mixed", std::bind_front(readings, "mixed")},
     {"hard", std::bind_front(readings, "hard")},
+    {"fleet", fleet},
     {"text", std::bind_front(drawn, requests())},
     {"many-values", std::bind_front(drawn, trades())},
     {"computed", std::bind_front(drawn, computed())},

@@ -16,8 +16,8 @@ struct Size {
   int views = 600;
   uint64_t seed = 1;
   int repeats = 1;
-  int top = 0;   // So many of the dearest sets are listed.
   int only = 0;  // For a profile: 1 has only the bases, and 2 only the deltas.
+  int top = 0;   // So many of the dearest sets are listed.
 };
 
 // The table is called t. Its key is its first two columns, of which the second is the event time, ts.
