@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/finalized.h"
 #include "catalog/replication/client.h"
 #include "catalog/replication/remote_table.h"
 #include "cli/client.h"
@@ -24,7 +25,8 @@ using feed::Outcome;
 const std::map<std::string, format::Syntax> kSyntaxes = {{"auto", format::Syntax::kDetect},
                                                          {"csv", format::Syntax::kCsv},
                                                          {"ndjson", format::Syntax::kNdjson},
-                                                         {"json", format::Syntax::kJson}};
+                                                         {"json", format::Syntax::kJson},
+{"parquet", format::Syntax::kParquet}};
 
 struct Options {
   std::string table;
@@ -78,6 +80,13 @@ class Input {
     return [descriptor = descriptor_, start](uint64_t offset, size_t size) {
       return read_at(descriptor, start + offset, size);
     };
+  }
+
+  // What is left of a file. Call it before the first read too.
+  std::optional<uint64_t> size() const {
+    struct stat status{};
+    if (::fstat(descriptor_, &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+    return std::max<off_t>(status.st_size - ::lseek(descriptor_, 0, SEEK_CUR), 0);
   }
 
  private:
@@ -190,6 +199,12 @@ class Feeder {
     reading.syntax = kSyntaxes.at(options_.format);
     reading.keep_invalid = options_.on_error == "aside";
     reading.read_again = input->read_again();
+    const std::optional<uint64_t> size = reading.input_bytes = input->size();
+    const uint64_t read_before = read_bytes_;
+    // This process keeps to the oldest layout, whatever the cluster's is.
+    reading.admit_parquet = [is_old = table_.cluster_layout() == kOldestLayout] {
+      if (is_old) refuse_until_finalized("Parquet");
+    };
     reading.may_be_cut = !reading.read_again;
     reading.may_gain_columns = endless;
     reading.make_spool_file = [] { return std::make_unique<TemporaryFile>(); };
@@ -198,6 +213,8 @@ class Feeder {
     stream.on_new_field([&] { return look_up_columns(stream); });
     bool has_begun = false;
     while (std::optional<format::Records> records = co_await stream.next()) {
+      if (size && records->rows_in_input > 0)
+        read_bytes_ = read_before + static_cast<uint64_t>(Int128{*size} * (records->first_row - 1 + records->size()) / records->rows_in_input);
       for (const format::InvalidRecord& invalid : records->invalid) {
         if (++causes_ <= kCausesMax)
           tell(stderr, "{}{}: {}\n", erase_line(), input->name(), invalid.cause.message());
@@ -375,13 +392,13 @@ void add_input_options(CLI::App& app, const std::shared_ptr<Options>& options) {
 }
 
 const Command kCommand(
-    "feed", "Send CSV or NDJSON from files or standard input to a table",
+    "feed", "Send CSV, JSON or Parquet from files or standard input to a table",
     [](CLI::App& app) -> Command::Action {
       const auto options = std::make_shared<Options>();
       app.add_option("table", options->table, "The stream table")->required();
       app.add_option(
           "files", options->files,
-          "CSV with a header, NDJSON or JSON; plain, gzip or zstd. None, or -, for standard input");
+          "CSV with a header, NDJSON, JSON or Parquet; plain, gzip or zstd. None, or -, for standard input");
       app.add_option("--name", options->name, "The feed's name. By default the load has a feed of its own");
       app.add_option("--format", options->format, "For input that is not what it starts like")
           ->check(CLI::IsMember(kSyntaxes))

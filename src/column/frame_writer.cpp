@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "column/bit_pack.h"
+#include "column/pack_bits.h"
 #include "column/decimals.h"
 #include "column/prefetch.h"
 #include "column/row_frame_format.h"
@@ -14,25 +15,6 @@ using namespace row_frame_format;
 
 // Finding out which entries of such a dictionary a frame uses costs more than sending them all.
 bool is_tiny(const Strings& strings) { return strings.size() <= 16 && strings.chars.size() <= 128; }
-
-// Joins `kGroup` values before each store. A store writes a whole word, and the last may reach into padding.
-template <size_t kGroup, class U>
-[[gnu::always_inline]] inline void pack(const U* values, size_t count, U base, unsigned width, char* to) {
-  uint64_t word = 0;
-  unsigned bits = 0;
-#pragma clang loop vectorize(disable) unroll(disable)
-  for (const U* const end = values + count; values < end; values += kGroup) {
-    uint64_t group = 0;
-#pragma unroll
-    for (size_t i = kGroup; i-- > 0;) group = group << width | static_cast<U>(values[i] - base);
-    word |= group << bits;
-    std::memcpy(to, &word, sizeof word);
-    bits += kGroup * width;
-    to += bits / 8;
-    word >>= bits & ~7U;
-    bits %= 8;
-  }
-}
 
 // `values` ends a Buffer, whose padding this fills so as to work in whole vectors and groups.
 template <class T>
@@ -56,21 +38,11 @@ void put_integers(std::span<T> values, Buffer& out) {
     const Frame<T> range{__builtin_reduce_min(low), __builtin_reduce_max(high)};
     pad(range.low);
 
-    const unsigned width = range.width() > kShiftedBitsMax ? 64 : range.width();
+    const unsigned width = packed_width(range.width());
     const auto base = static_cast<U>(range.low);
     out.put(static_cast<uint8_t>(width));
     out.put(base);
-    if (width == 0) return;
-    char* const to = out.extend(bytes_for(count, width));
-    const auto* const from = reinterpret_cast<const U*>(first);
-    if (width <= kShiftedBitsMax / 8) return pack<8>(from, count, base, width, to);
-    if (width <= kShiftedBitsMax / 4) return pack<4>(from, count, base, width, to);
-    if (width <= kShiftedBitsMax / 2) return pack<2>(from, count, base, width, to);
-    if (width <= kShiftedBitsMax) return pack<1>(from, count, base, width, to);
-    for (size_t i = 0; i < count; ++i) {
-      const uint64_t offset = from[i] - base;
-      std::memcpy(to + i * sizeof offset, &offset, sizeof offset);
-    }
+    pack_bits(reinterpret_cast<const U*>(first), count, base, width, out);
   });
 }
 

@@ -1,6 +1,22 @@
 find_package(absl REQUIRED)
 find_package(simdjson REQUIRED)
+
+# The structs of Parquet's metadata.
+find_program(THRIFT thrift REQUIRED)
+set(generated ${CMAKE_BINARY_DIR}/parquet_metadata)
+file(MAKE_DIRECTORY ${generated})
+add_custom_command(OUTPUT ${generated}/metadata_types.cpp ${generated}/metadata_types.h
+                   COMMAND ${THRIFT} --gen cpp:no_default_operators,moveable_types -out ${generated}
+                           ${CMAKE_CURRENT_SOURCE_DIR}/parquet/metadata.thrift
+                   DEPENDS parquet/metadata.thrift)
+add_library(parquet_metadata STATIC ${generated}/metadata_types.cpp)
+target_compile_options(parquet_metadata PRIVATE -w)
+target_include_directories(parquet_metadata SYSTEM PUBLIC ${generated})
+target_link_libraries(parquet_metadata PUBLIC thrift)
+
 millrace_layer(format USES millrace_column absl::flat_hash_map absl::time absl::strings simdjson::simdjson idn z zstd)
+# The installed client library reads no files, so its users need none of these.
+target_link_libraries(millrace_format PUBLIC "$<BUILD_INTERFACE:parquet_metadata;snappy;lz4;brotlidec>")
 
 # The time zones of the machine that builds, for zone_rules.cpp. Their source has every name, also where tzdata
 # leaves the old ones to another package.

@@ -8,13 +8,6 @@
 namespace millrace::format {
 namespace {
 
-// PostgreSQL's first and last days. Times have a day more at the start, for a zone's offset, and end where
-// SQL's arithmetic does.
-constexpr int32_t kFirstDay = -2'440'588;
-constexpr int32_t kLastDay = 2'145'042'905;
-constexpr int64_t kMicrosMin = (kFirstDay - 1) * kMicrosPerDay;
-constexpr int64_t kMicrosMax = 9'223'000'000'000'000'000;
-
 // A NULL's slot is zero, which every range has.
 template <class T>
 bool are_within(const Column& column, T low, T high) {

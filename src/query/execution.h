@@ -14,7 +14,7 @@ namespace millrace::query {
 
 // The options of a COPY, with the defaults of its format filled in.
 struct CopyOptions {
-  enum class Format : uint8_t { kText, kCsv, kBinary };
+  enum class Format : uint8_t { kText, kCsv, kBinary, kParquet };
 
   Format format = Format::kText;
   bool header = false;
@@ -24,7 +24,11 @@ struct CopyOptions {
   std::string null_text = "\\N";
   // COPY FROM only.
   std::string table;
-  ColumnRules rules;          // Only lengths, by place among the fields.
+  ColumnRules rules;          // By place among the fields. They have defaults only for Parquet.
+  // Parquet's fields go by name. If the statement lists columns, it picks those, and otherwise the others go
+  // into the open column.
+  bool picks_fields = false;
+  std::optional<size_t> open_column;
   std::vector<uint32_t> key;  // Of a stream table, by place among the fields.
   std::optional<size_t> event_time;
   // The session's, or else the table's. Nothing if neither has one.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/finalized.h"
 #include "base/handle.h"
 #include "base/spill_space.h"
 #include "column/builder.h"
@@ -23,6 +24,12 @@ void keep_with(Batch& rows, std::shared_ptr<const void> extra) {
 std::shared_ptr<void> released_on_loop(Runtime& runtime, std::shared_ptr<void> handle) {
   return on_release(
       [&runtime, handle = std::move(handle)]() mutable { runtime.post([last = std::move(handle)] {}); });
+}
+
+std::shared_ptr<format::RecordReader> make_reader(format::ReadOptions options, Runtime& runtime) {
+  options.memory_bytes = runtime.memory().limit_bytes();
+  if (!options.admit_parquet) options.admit_parquet = [] { refuse_until_finalized("Parquet"); };
+  return std::make_shared<format::RecordReader>(std::move(options));
 }
 
 class SpilledInput final : public format::SpoolFile {
@@ -49,7 +56,7 @@ RecordStream::RecordStream(Runtime& runtime, format::ReadOptions options, Source
     : runtime_(runtime),
       streams_(runtime.metrics()["intake_streams"]),
       no_records_{.batch = BatchBuilder(types_of(options.schema)).view()},
-      reader_(std::make_shared<format::RecordReader>(std::move(options))),
+      reader_(make_reader(std::move(options), runtime)),
       source_(std::move(source)),
       on_wait_(std::move(on_wait)) {
   ++streams_;
@@ -114,7 +121,7 @@ Task<std::optional<format::Records>> RecordStream::next() {
       reader_->resume();
       continue;
     }
-    if (ended_) co_return std::nullopt;
+    if (ended_ || reader_->has_all_input()) co_return std::nullopt;
     co_await make_room();  // Input that gave no text yet has taken some too.
     Bytes chunk = co_await receive();
     ended_ = chunk.empty();

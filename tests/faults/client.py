@@ -47,12 +47,12 @@ class Client:
         self._headers = {"Authorization": f"Basic {basic}"} if login else {}
 
     @contextmanager
-    def _request(self, node: int, path: str, body: str | None, seconds: float,
-                 content_type: str = "text/plain") -> Iterator[http.client.HTTPResponse]:
+    def _request(self, node: int, path: str, body: str | bytes | None, seconds: float,
+                 content_type: str = "text/plain", accept: str = "*/*") -> Iterator[http.client.HTTPResponse]:
         address = self.addresses[node]
         connection = (http.client.HTTPSConnection(address, timeout=seconds, context=self._tls) if self._tls
                       else http.client.HTTPConnection(address, timeout=seconds))
-        headers = {**self._headers, "Content-Type": content_type}
+        headers = {**self._headers, "Content-Type": content_type, "Accept": accept}
         try:
             with closing(connection):
                 connection.request("GET" if body is None else "POST", path, body, headers)
@@ -60,7 +60,7 @@ class Client:
         except (OSError, http.client.HTTPException) as error:
             raise Failed(0, repr(error)) from error
 
-    def post(self, node: int, path: str, body: str, seconds: float,
+    def post(self, node: int, path: str, body: str | bytes, seconds: float,
              records_type: str = "text/csv") -> tuple[int, dict[str, Any]]:
         content_type = records_type if "/records" in path else "text/plain"
         with self._request(node, path, body, seconds, content_type) as reply:
@@ -69,6 +69,12 @@ class Client:
     def sql(self, node: int, statement: str, seconds: float = 15) -> list[list[Any]]:
         rows: list[list[Any]] = succeeded(*self.post(node, "/v1/sql", statement, seconds))["rows"]
         return rows
+
+    def export(self, node: int, statement: str, media_type: str, seconds: float) -> bytes:
+        with self._request(node, "/v1/sql", statement, seconds, accept=media_type) as reply:
+            if reply.status != 200:
+                raise Failed(reply.status, json.loads(reply.read())["error"])
+            return reply.read()
 
     def stream(self, node: int, path: str, silence_s: float) -> Iterator[dict[str, Any]]:
         """Yields messages until the connection fails, or is silent for too long."""

@@ -8,6 +8,8 @@ from collections import deque
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+from harness import parquet
+
 from .actor import Actor, Run, now_ms
 from .client import Failed, time_text
 from .history import ALLOWED_LATENESS_MS, FEED_TIMEOUT_S, KILLED, LATENESS_MS, MAX_AHEAD_MS, Record, Write
@@ -94,7 +96,11 @@ class Feed(Actor):
         path = f"/v1/tables/readings/records?feed={self.name}&on_error=aside&epoch=ms"
         if stated := self.progress("http")[0]:
             path += f"&progress={time_text(stated)}"
-        return self.run.client.post(self.node, path, as_csv([Record._fields, *records]), seconds)[1]
+        body, media_type = self.body_of(records)
+        return self.run.client.post(self.node, path, body, seconds, media_type)[1]
+
+    def body_of(self, records: list[Record]) -> tuple[str | bytes, str]:
+        return as_csv([Record._fields, *records]), "text/csv"
 
     def insert(self, records: list[Record], seconds: float) -> dict[str, Any]:
         values = ", ".join(f"({r.meter}, '{time_text(r.ts)}', {r.site}, {r.value})" for r in records)
@@ -151,6 +157,23 @@ class UntidyFeed(Feed):
         late = [self.record_at(self.made_until - self.random.randrange(ALLOWED_LATENESS_MS))
                 for _ in range(self.random.choice([0, 0, 0, 1, 5]))]
         return [*batch, *late, self.random.choice(odd)]
+
+
+class ParquetFeed(UntidyFeed):
+    """Sends half of its requests as Parquet, so that a record and its resend often differ in their format."""
+
+    TYPES = dict(zip(Record._fields, ["int64()", "timestamp('ms', 'UTC')", "int32()", "int64()"]))
+    file = b""
+
+    def send(self, records: list[Record], seconds: float, via: str = "http") -> list[Record]:
+        """Writing the file is no part of the request's time."""
+        self.file = b""
+        if parquet.IS_AVAILABLE and not self.run.is_upgrading and self.random.random() < 0.5:
+            self.file = parquet.peers("by_pyarrow", self.TYPES, list(map(tuple, records)), row_group_size=50)
+        return super().send(records, seconds, via)
+
+    def body_of(self, records: list[Record]) -> tuple[str | bytes, str]:
+        return (self.file, parquet.MEDIA_TYPE) if self.file else super().body_of(records)
 
 
 class DenseFeed(UntidyFeed):

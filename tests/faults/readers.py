@@ -7,6 +7,8 @@ from abc import ABC, abstractmethod
 from itertools import groupby
 from typing import Any
 
+from harness import parquet
+
 from .actor import Actor, Run, now_ms
 from .client import Failed, succeeded, time_of, time_text
 from .history import Count, Progress, Record, Subscription, TableRead, View, ViewRead, Window, with_changes
@@ -40,9 +42,9 @@ class Reader(Actor):
 
     def __call__(self) -> None:
         reads = [self.read_meter, self.read_site, self.count, self.read_view, self.read_what_is_there,
-                 self.read_with_spills]
+                 self.read_with_spills, self.export]
         for _ in self.ticks(0.1, 0.35):
-            self.random.choices(reads, weights=[4, 2, 1, 2, 1, 1])[0]()
+            self.random.choices(reads, weights=[4, 2, 1, 2, 1, 1, 0.5])[0]()
 
     def period(self, length: int) -> tuple[int, int]:
         """Mostly the newest records, else any."""
@@ -83,6 +85,19 @@ class Reader(Actor):
         self.run.recorder.add(TableRead(start, time.time(), self.node, since, until, "site", site,
                                         [record_of(row) for row in reply["rows"]],
                                         whole=not reply["warnings"]))
+
+    def export(self) -> None:
+        if self.run.is_upgrading or not parquet.IS_AVAILABLE:
+            return
+        start, site, (since, until) = time.time(), self.random.randrange(SITES), self.period(1500)
+        statement = selection("site", site, since, until)
+        try:
+            file = self.run.client.export(self.node, statement, parquet.MEDIA_TYPE, self.random.choice([1, 15]))
+        except Failed as error:
+            return self.note_refusal(start, self.node, statement, error)
+        end, (_, rows) = time.time(), parquet.peers("read_by_pyarrow", file)
+        self.run.recorder.add(TableRead(start, end, self.node, since, until, "site", site,
+                                        [record_of([row[0], row[1].isoformat(), *row[2:]]) for row in rows]))
 
     def count(self) -> None:
         start = time.time()

@@ -10,7 +10,7 @@ from .backups import Archivist
 from .books import CREATE_BOOKS, Bookkeeper
 from .clerk import Clerk
 from .columns import ColumnAdder
-from .feeds import DenseFeed, Feed, FrailFeed, NativeFeed, SqlFeed, UntidyFeed
+from .feeds import DenseFeed, Feed, FrailFeed, NativeFeed, ParquetFeed, SqlFeed
 from .grid_copies import GridSubscriber
 from .history import CHANGE_DELAY_MOST_S, Stored
 from .operators import Caller, Restater, Sealer, ViewMaker
@@ -28,7 +28,7 @@ class Clients:
         self._caller = Caller(run, "main")
         nodes = range(len(run.client.addresses))
         feeds = [kind(run, name, run.rate // 5) for kind, name in [
-            (Feed, "north"), (Feed, "south"), (SqlFeed, "sql"), (UntidyFeed, "untidy"), (FrailFeed, "frail"),
+            (Feed, "north"), (Feed, "south"), (SqlFeed, "sql"), (ParquetFeed, "untidy"), (FrailFeed, "frail"),
             (DenseFeed, "dense")]]
         if run.feed_command:
             feeds.append(NativeFeed(run, "native", run.rate // 5))

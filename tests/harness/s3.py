@@ -7,7 +7,6 @@ import hashlib
 import hmac
 import os
 import re
-import shutil
 import subprocess
 import threading
 import uuid
@@ -21,12 +20,12 @@ from typing import Any
 from urllib.parse import parse_qsl, quote, unquote
 from xml.sax.saxutils import escape
 
-from .cluster import PROGRAM, ROOT, Cluster, Port, eventually, fetch
+from .cluster import PROGRAM, Cluster, Port, eventually, fetch
+from .conda import MINIO
 
 BUCKET, REGION = "lake", "eu-test-1"
 URL = f"s3://{BUCKET}"
 ACCESS_KEY, SECRET_KEY, TOKEN = "test-access-key", "test/secret+key=0123", "test/session+token=="
-MINIO = shutil.which(os.environ.get("MILLRACE_MINIO", ROOT / "build/minio/bin/minio"))
 PAGE_KEYS = 7
 
 

@@ -37,7 +37,7 @@ std::optional<std::string> read(const ReadOptions& options, std::string_view inp
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size < 2) return 0;
   ReadOptions options{
-      .syntax = static_cast<Syntax>(data[0] % 7), .schema = kSchema, .keep_invalid = (data[1] & 1) != 0};
+      .syntax = static_cast<Syntax>(data[0] % 8), .schema = kSchema, .keep_invalid = (data[1] & 1) != 0};
   if ((data[1] & 2) != 0) options.open_column = kSchema.size() - 1;
   if ((data[1] & 4) != 0) options.values.epoch = EpochUnit::kMillis;
   if (options.syntax < Syntax::kCopyCsv && (data[0] & 0x80) != 0) {

@@ -120,8 +120,10 @@ void refuse_span_of_time(std::string_view text, const Options& values) {
 
 Cells::Cells(const ReadOptions& options) : options_(options) {
   const HourPass pass = options.conventions.repeated_hour;
+  const bool is_copy = options.syntax >= Syntax::kParquet &&
+                       options.conventions.spelling == Conventions::Spelling::kHasNoOptions;
   if (options.event_time || !options.key.empty() || pass != HourPass::kUnstated)
-    local_times_.emplace(options.values, options.conventions, options.syntax >= Syntax::kCopyCsv);
+    local_times_.emplace(options.values, options.conventions, is_copy);
   if (pass == HourPass::kInOrder && options.values.zone != absl::UTCTimeZone()) {
     invariant(options.event_time.has_value(), "rows are in order only by an event time");
     ordered_times_.emplace(options.values, options.conventions);
@@ -182,6 +184,25 @@ Error Cells::undeclared_field(std::string_view name) const {
   return {kUndeclaredField, "field \"{}\" is not a column, and the table has no open_column{}{}", field,
           said.advise("if it is one by another name", "column", said.quote("COLUMN=" + field)),
           said.advise("to leave it out", "ignore", said.quote(field))};
+}
+
+std::optional<Cells::Lack> Cells::first_lack(std::span<const FieldUse> fields) const {
+  const Conventions& said = options_.conventions;
+  const auto has = [&](auto use, size_t value) { return std::ranges::count(fields, value, use) > 0; };
+  const std::vector<size_t>& sourced = names_->source_columns();
+  for (size_t source = 0; source < sourced.size(); ++source) {
+    if (!has(&FieldUse::part, source) && !has(&FieldUse::column, sourced[source]))
+      return Lack{"field", said.sources[source].field};
+  }
+  for (size_t column = 0; column < width_; ++column) {
+    const auto& [name, type, not_null] = options_.schema[column];
+    const bool is_needed = options_.picks_fields || (not_null && !rule_of(options_.rules, column).default_value);
+    if (!is_needed || has(&FieldUse::column, column) || std::ranges::count(sourced, column) > 0) continue;
+    const std::string_view condition =
+        type.id == TypeId::kTimestamp ? "for each field that has its date or time" : "if it has another name";
+    return Lack{"column", name, said.advise(condition, "column", name + "=FIELD")};
+  }
+  return std::nullopt;
 }
 
 std::string_view Cells::keep(std::string_view text) {
@@ -408,7 +429,19 @@ void Cells::add_strings(size_t column, const KnownStrings& known) {
   }
 }
 
+void Cells::add_typed(size_t column, const Column& values) {
+  const size_t first = typed_->first_row + converted_rows_;
+  for (size_t row = 0; row < rows_; ++row) {
+    const size_t end =
+        values.nulls.empty() ? rows_ : std::min(values.nulls.view().substr(first, rows_).find(1, row), rows_);
+    builder_[column].append(values, first + row, first + end);
+    row = end;
+    if (row < rows_) convert_cell(row, column);
+  }
+}
+
 void Cells::convert_column(size_t column) {
+  if (typed_ != nullptr && typed_->columns[column]) return add_typed(column, *typed_->columns[column]);
   const Type type = options_.schema[column].type;
   std::unique_ptr<KnownStrings>& strings = readers_[column].strings;
   if (options_.syntax != Syntax::kCopyBinary) {
@@ -447,7 +480,7 @@ bool Cells::may_hide_records(size_t row, const Fault& fault) const {
 Error Cells::located(size_t row, const Fault& fault) const {
   const std::string column =
       fault.column ? fmt::format(", column \"{}\"", options_.schema[*fault.column].name) : "";
-  return Error(fault.cause.code(), "line {}{}: {}", origins_[row].line, column,
+  return Error(fault.cause.code(), "{} {}{}: {}", unit_of(options_.syntax), origins_[row].line, column,
                printable(fault.cause.message(), 600));
 }
 
@@ -458,7 +491,7 @@ void Cells::observe_event_times() {
     const size_t in_step = converted_rows_ + row;
     if (times.is_null(in_step)) continue;
     std::optional<Doubt> doubt = ordered_times_->observe(
-        records_.first_row + in_step, origins_[row].raw, cells_[row * width_ + column],
+        records_.first_row + in_step, [&] { return raw_of(row); }, cells_[row * width_ + column],
         times.as<int64_t>()[in_step], [&] { return series_of(row); });
     if (faults_.contains(row)) continue;
     observe_other_times(row, doubt ? std::nullopt : std::optional(times.as<int64_t>()[in_step]));
@@ -486,7 +519,7 @@ void Cells::observe_other_times(size_t row, std::optional<int64_t> event_time) {
 Doubt Cells::located(size_t row, size_t column, Doubt doubt) const {
   doubt.column = column;
   doubt.line = origins_[row].line;
-  if (options_.keep_invalid) doubt.raw = printable(origins_[row].raw, kRecordBytesMax);
+  if (options_.keep_invalid) doubt.raw = printable(raw_of(row), kRecordBytesMax);
   return doubt;
 }
 
@@ -519,7 +552,7 @@ void Cells::convert_block() {
                   located(row, fault).message());
     }
     records_.invalid.push_back({records_.first_row + converted_rows_ + row,
-                                printable(origins_[row].raw, kRecordBytesMax), located(row, fault),
+                                printable(raw_of(row), kRecordBytesMax), located(row, fault),
                                 packed_key(options_.schema, options_.key, options_.event_time,
                                            builder_.borrow(), converted_rows_ + row)});
   }
@@ -547,9 +580,6 @@ Records Cells::take() {
   for (Reader& reader : readers_) reader.strings.reset();
   if (kept_.capacity() > 2 * kKeptPieceBytes) kept_ = {};
   records_.batch = std::exchange(builder_, BatchBuilder(types_of(options_.schema))).view();
-  records_.need_no_zone = !has_used_zone_;
-  records_.generation = generation_;
-  records_.from_csv = options_.syntax == Syntax::kCsv;
   if (!records_.invalid.empty()) {
     Rows valid;
     auto invalid = records_.invalid.begin();
@@ -563,7 +593,16 @@ Records Cells::take() {
     records_.batch = records_.batch.take(valid);
     records_.spellings = records_.spellings.take(valid);
   }
-  return std::exchange(records_, {.first_row = records_.first_row + std::exchange(converted_rows_, 0)});
+  converted_rows_ = 0;
+  return take_converted(std::move(records_.batch));
+}
+
+Records Cells::take_converted(Batch batch) {
+  records_.batch = std::move(batch);
+  records_.need_no_zone = !has_used_zone_;
+  records_.generation = generation_;
+  records_.from_csv = options_.syntax == Syntax::kCsv || options_.syntax == Syntax::kParquet;
+  return std::exchange(records_, {.first_row = records_.first_row + records_.size()});
 }
 
 }  // namespace millrace::format

@@ -32,6 +32,25 @@ void refuse_span_of_time(std::string_view text, const Options& values);
 
 class Cells {
  public:
+  // A record with less text than this, and as little for its open column, cannot pass kRecordBytesMax.
+  static constexpr size_t kLongBytes = kRecordBytesMax / 8;
+
+  // For input that is not text. A step's records are these rows from `first_row` on.
+  struct TypedRows {
+    // By column, the values that need no parsing. Where one is NULL, or there are none, the cell counts.
+    std::vector<std::optional<Column>> columns;
+    size_t first_row = 0;
+    // Gives what stands for a row's raw text. That lasts until the next call.
+    std::function<std::string_view(size_t)> describe;
+  };
+
+  // What some input needs and does not have.
+  struct Lack {
+    std::string_view what;  // "column" or "field"
+    std::string_view name;
+    std::string advice;
+  };
+
   explicit Cells(const ReadOptions& options);
 
   // Call between two steps, when the options have got more columns.
@@ -50,9 +69,16 @@ class Cells {
   std::vector<Doubt> take_other_doubts() { return std::exchange(other_doubts_, {}); }
   bool is_null_word(std::string_view text) const;
   Error undeclared_field(std::string_view name) const;
+  // Of input that has the same fields in every record.
+  std::optional<Lack> first_lack(std::span<const FieldUse> fields) const;
 
   // Call before a step that is meant for so much text.
   void begin_step(size_t text_bytes);
+  size_t step_rows_max() const { return step_rows_max_; }
+  // They must last until take().
+  void set_typed(const TypedRows* typed) { typed_ = typed; }
+  // Says that a typed value was a local time.
+  void note_zone_used() { has_used_zone_ = true; }
   // Bounds the memory of a step, however short the records and however wide the table.
   bool full() const {
     return size() >= step_rows_max_ || records_.invalid.size() >= step_invalid_max_ ||
@@ -82,6 +108,8 @@ class Cells {
   void add_part(size_t part, std::string_view text);
   // Makes the record invalid. The first cause is kept.
   void reject(Error cause);
+  // For one whose typed values have over kLongBytes.
+  void note_long_record() { long_rows_.push_back(rows_); }
   bool rejected() const { return fault_.has_value(); }
   // A record that is begun but never ended, because it is blank or not whole yet, leaves no trace.
   void end_record(uint64_t line, std::string_view raw) {
@@ -130,10 +158,10 @@ class Cells {
   // The records since the last call. This and end_record() throw at an invalid one, unless those are kept and
   // it is surely only one.
   Records take();
+  // In its place, for a step whose records are all valid, and have needed no cells.
+  Records take_converted(Batch batch);
 
  private:
-  // A record with less text than this, and as little for its open column, cannot pass kRecordBytesMax.
-  static constexpr size_t kLongBytes = kRecordBytesMax / 8;
   static constexpr size_t kStepCellsMax = 200'000;
   static constexpr size_t kStepInvalidMax = 2000;
   static constexpr size_t kInvalidRowBytes = 512;
@@ -181,11 +209,15 @@ class Cells {
   bool read_plain(size_t column, PlainValues& values) const;
   template <class Slot>
   void add_values(size_t column, const PlainValues& plain);
+  void add_typed(size_t column, const Column& values);
   void add_strings(size_t column, const KnownStrings& known);
   void convert_cell(size_t row, size_t column);
   std::string written_out(std::string_view cell, size_t row, size_t column);
   bool lacks_zone(size_t column) const { return options_.lacks_zone && column == options_.event_time; }
   void parse(std::string_view cell, size_t row, size_t column);
+  std::string_view raw_of(size_t row) const {
+    return typed_ != nullptr ? typed_->describe(typed_->first_row + converted_rows_ + row) : origins_[row].raw;
+  }
   uint64_t series_of(size_t row) const;
   bool may_hide_records(size_t row, const Fault& fault) const;
   Error located(size_t row, const Fault& fault) const;
@@ -212,6 +244,7 @@ class Cells {
 
   // Of the step.
   Records records_;
+  const TypedRows* typed_ = nullptr;
   BatchBuilder builder_{types_of(options_.schema)};
   size_t step_rows_max_ = 0;
   size_t step_invalid_max_ = 0;

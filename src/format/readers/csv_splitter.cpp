@@ -257,28 +257,13 @@ class CsvSplitter final : public Splitter {
   }
 
   void check_header(std::string_view raw) const {
-    const auto lacks = [&](std::string_view what, std::string_view name, std::string_view advice) {
-      return Error(kBadRecord,
-                   "line {}: the header lacks {} \"{}\"; the first line must name the columns, or be JSON, "
-                   "and is \"{}\"{}{}{}",
-                   line_, what, name, printable(raw, 60), advice,
-                   said_.advise("if the header comes later", "skip_lines", "N"),
-                   said_.advise("if there is none", "header", "NAME,..."));
-    };
-    const auto has = [&](auto use, size_t value) { return std::ranges::count(header_, value, use) > 0; };
-    const std::vector<size_t>& sourced = cells_.names().source_columns();
-    for (size_t source = 0; source < sourced.size(); ++source) {
-      if (!has(&Heading::part, source) && !has(&Heading::column, sourced[source]))
-        throw lacks("field", said_.sources[source].field, "");
-    }
-    for (size_t column = 0; column < options_.schema.size(); ++column) {
-      const auto& [name, type, not_null] = options_.schema[column];
-      if (!not_null || has(&Heading::column, column) || std::ranges::count(sourced, column) > 0) continue;
-      if (rule_of(options_.rules, column).default_value) continue;
-      const std::string_view condition = type.id == TypeId::kTimestamp
-                                             ? "for each field that has its date or time"
-                                             : "if it has another name";
-      throw lacks("column", name, said_.advise(condition, "column", name + "=FIELD"));
+    if (const auto lack = cells_.first_lack(std::vector<FieldUse>(header_.begin(), header_.end()))) {
+      throw Error(kBadRecord,
+                  "line {}: the header lacks {} \"{}\"; the first line must name the columns, or be JSON, "
+                  "and is \"{}\"{}{}{}",
+                  line_, lack->what, lack->name, printable(raw, 60), lack->advice,
+                  said_.advise("if the header comes later", "skip_lines", "N"),
+                  said_.advise("if there is none", "header", "NAME,..."));
     }
     if (options_.open_column || options_.keep_invalid) return;
     for (const Heading& heading : header_) {

@@ -74,7 +74,7 @@ void HeldRecords::place(
     if (time) {
       valid.push_back(row);
     } else {
-      Error cause(time.error().code(), "line {}, column \"{}\": {}", doubt->line,
+      Error cause(time.error().code(), "{} {}, column \"{}\": {}", unit_of(options_.syntax), doubt->line,
                   options_.schema[column].name, time.error().message());
       if (!options_.keep_invalid) throw Error(cause);
       refused.push_back({doubt->row, doubt->raw, std::move(cause),

@@ -15,7 +15,7 @@ void OrderedTimes::note_side(ClockChange change, int64_t micros, absl::FunctionR
 }
 
 // A local time that is one of two has been parsed as the later.
-std::optional<Doubt> OrderedTimes::observe(uint64_t row, std::string_view line, std::string_view text,
+std::optional<Doubt> OrderedTimes::observe(uint64_t row, absl::FunctionRef<std::string_view()> line, std::string_view text,
                                            int64_t micros, absl::FunctionRef<uint64_t()> series) {
   const std::optional<ClockChange>& near = changes_.near(micros);
   if (near && near->back_by > 0) note_side(*near, micros, series);
@@ -34,7 +34,7 @@ std::optional<Doubt> OrderedTimes::observe(uint64_t row, std::string_view line, 
     if (!open_->rows.is_open()) settle();
   } else if (micros >= at && is_local_time(text, values_)) {
     Doubt doubt{.row = row, .series = series(), .stretch = settled_stretches()};
-    open_->rows.add_within(row, doubt.series, checksum(trim(line)), micros - at,
+    open_->rows.add_within(row, doubt.series, checksum(trim(line())), micros - at,
                            past_.contains(doubt.series ^ at));
     return doubt;
   }

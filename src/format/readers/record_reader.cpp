@@ -5,6 +5,7 @@
 #include "format/readers/byte_order_mark.h"
 #include "format/readers/decompressor.h"
 #include "format/readers/held_records.h"
+#include "format/readers/parquet_records.h"
 #include "format/readers/splitter.h"
 
 namespace millrace::format {
@@ -66,8 +67,8 @@ class RecordReader::Impl {
   }
 
   void set_columns(Schema schema, ColumnRules rules, std::optional<size_t> open_column) {
-    // A header has settled what each field means.
-    if (options_.syntax == Syntax::kCsv) return;
+    // A header or a footer settles what each field means.
+    if (options_.syntax == Syntax::kCsv || options_.syntax == Syntax::kParquet) return;
     options_.schema = std::move(schema);
     options_.rules = std::move(rules);
     options_.open_column = open_column;
@@ -83,22 +84,18 @@ class RecordReader::Impl {
   std::optional<Records> next(size_t text_bytes) {
     if (std::optional<Records> released = release()) return released;
     if (awaits_columns()) return std::nullopt;
-    if (starved_ && !refill(text_bytes)) {
-      if (!last_ || !held_) return std::nullopt;
-      cells_.ordered_times()->settle();
-      return release();
-    }
+    if (parquet_) return next_of_parquet(text_bytes);
+    if (starved_ && !refill(text_bytes)) return last_ ? release_last() : std::nullopt;
     cells_.begin_step(text_bytes);
     if (splitter_ || start()) split();
-    Records records = cells_.take();
-    if (!held_) return records;
-    return held_->pass(std::move(records), cells_.take_other_doubts());
+    return unless_held(cells_.take());
   }
 
-  bool holds_records() const { return awaits_checksum() || (held_ && !held_->empty()); }
+  bool has_all_input() const { return parquet_ && parquet_->is_open(); }
+  bool holds_records() const { return parquet_ || awaits_checksum() || (held_ && !held_->empty()); }
   bool awaits_checksum() const { return input_.holds_input(); }
-  size_t unfinished_bytes() const { return starved_ ? rest().size() : 0; }
-  size_t window_bytes() const { return input_.window_bytes() + cells_.remembered_bytes(); }
+  size_t unfinished_bytes() const { return starved_ && !parquet_ ? rest().size() : 0; }
+  size_t window_bytes() const { return input_.window_bytes() + cells_.remembered_bytes() + (parquet_ ? parquet_->memory_bytes() : 0); }
 
   bool has_much_to_do() const {
     return !starved_ || holds_records() || input_.is_compressed() ||
@@ -109,6 +106,52 @@ class RecordReader::Impl {
   std::string_view rest() const { return text_.view().substr(taken_); }
 
   std::optional<Records> release() { return held_ ? held_->release() : std::nullopt; }
+
+  std::optional<Records> release_last() {
+    if (held_) cells_.ordered_times()->settle();
+    return release();
+  }
+
+  Records unless_held(Records records) {
+    return held_ ? held_->pass(std::move(records), cells_.take_other_doubts()) : std::move(records);
+  }
+
+  std::optional<Records> next_of_parquet(size_t text_bytes) {
+    if (!parquet_->is_open()) {
+      if (rest().empty() && !last_ && !refill(text_bytes)) return std::nullopt;
+      parquet_->keep(rest(), text_bytes);
+      taken_ = text_.size();
+      if (!last_) return Records();
+      text_ = {};
+      joined_ = {};
+      taken_ = 0;
+      parquet_->open_kept();
+    }
+    std::optional<Records> records = parquet_->next(text_bytes);
+    return records ? unless_held(std::move(*records)) : release_last();
+  }
+
+  // Throws if the input is Parquet and should not be, or the other way round.
+  bool is_parquet() const {
+    const bool is_one = parquet::starts_like_parquet(rest());
+    if (options_.syntax == Syntax::kDetect) return is_one;
+    if (options_.syntax != Syntax::kParquet) {
+      if (is_one) throw Error(kBadRecord, "the input is a Parquet file, but was said to have another format");
+      return false;
+    }
+    if (rest().starts_with(parquet::kMagic) || rest().starts_with(parquet::kEncryptedMagic)) return true;
+    throw Error(kBadRecord, "the input is not Parquet: {}",
+                rest().empty() ? "it is empty" : fmt::format("it begins with \"{}\"", printable(rest(), 20)));
+  }
+
+  void start_parquet() {
+    if (options_.admit_parquet) options_.admit_parquet();
+    options_.syntax = Syntax::kParquet;
+    parquet_.emplace(options_, cells_);
+    if (!options_.read_again || !options_.input_bytes || input_.is_compressed()) return;
+    text_ = {};
+    parquet_->open({*options_.input_bytes, options_.read_again});
+  }
 
   // Adds to the unread text. False if there is nothing new to look at.
   bool refill(size_t text_bytes) {
@@ -137,6 +180,11 @@ class RecordReader::Impl {
   }
 
   bool start() {
+    if (!has_seen_start_) {
+      if (!last_ && parquet::may_start_like_parquet(rest())) return false;
+      has_seen_start_ = true;
+      if (is_parquet()) return start_parquet(), false;
+    }
     taken_ += rest().size() - without_byte_order_marks(rest()).size();
     if (rest().size() < 4 && !last_) return false;
     refuse_other_encodings(rest());
@@ -225,11 +273,13 @@ class RecordReader::Impl {
   bool finished_ = false;
   bool last_ = false;    // text_ holds the end of the input.
   bool starved_ = true;  // rest() holds no whole record.
+  bool has_seen_start_ = false;
   bool skipping_line_ = false;
   size_t preamble_lines_ = 0;
   Cells cells_{options_};
   std::optional<HeldRecords> held_;
   std::unique_ptr<Splitter> splitter_;
+  std::optional<ParquetRecords> parquet_;  // In its place.
 };
 
 RecordReader::RecordReader(ReadOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}
@@ -240,6 +290,7 @@ void RecordReader::finish() { impl_->finish(); }
 std::optional<Records> RecordReader::next(size_t text_bytes) { return impl_->next(text_bytes); }
 size_t RecordReader::unfinished_bytes() const { return impl_->unfinished_bytes(); }
 size_t RecordReader::window_bytes() const { return impl_->window_bytes(); }
+bool RecordReader::has_all_input() const { return impl_->has_all_input(); }
 bool RecordReader::holds_records() const { return impl_->holds_records(); }
 bool RecordReader::awaits_checksum() const { return impl_->awaits_checksum(); }
 bool RecordReader::awaits_columns() const { return impl_->awaits_columns(); }

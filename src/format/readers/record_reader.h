@@ -1,4 +1,4 @@
-// Turns a stream of bytes into batches of records. Every way in that takes text goes through here.
+// Turns a stream of bytes into batches of records. Every way in that takes files goes through here.
 #pragma once
 
 #include <memory>
@@ -16,15 +16,19 @@
 namespace millrace::format {
 
 enum class Syntax : uint8_t {
-  kDetect,  // One of the next three, by how the input starts.
+  kDetect,  // One of the next four, by how the input starts.
   kCsv,     // As people save it: a header, any of , ; | or tab between fields, blank rows skipped.
   kNdjson,  // One object a line.
   kJson,    // An array of objects, or objects one after another.
+  kParquet,
   // PostgreSQL's COPY formats, with the Dialect given.
   kCopyCsv,
   kCopyText,
   kCopyBinary,
 };
+
+// What messages count.
+inline std::string_view unit_of(Syntax syntax) { return syntax == Syntax::kParquet ? "row" : "line"; }
 
 // The options of COPY.
 struct Dialect {
@@ -57,7 +61,13 @@ struct ReadOptions {
   bool may_be_cut = false;
   // Whether JSON waits at a field that may have become a column: see RecordReader::awaits_columns().
   bool may_gain_columns = false;
+  // Whether the schema's columns are all to be taken from a Parquet file, and nothing else.
+  bool picks_fields = false;
+  // Called when the input turns out to be Parquet. It may throw.
+  std::function<void()> admit_parquet;
+  size_t memory_bytes = SIZE_MAX;        // Of the process, which sets the limits for Parquet.
   ReadAgain read_again;           // If the input allows it.
+  std::optional<uint64_t> input_bytes;  // With that too, a Parquet file is read where it is.
   MakeSpoolFile make_spool_file;  // For input that has to wait. Without it, that stays in memory.
 };
 
@@ -86,11 +96,12 @@ struct Records {
   Spellings spellings;  // Of `batch`.
   std::vector<InvalidRecord> invalid;
   std::vector<EmptyRows> empty_rows;
-  bool from_csv = false;
+  bool from_csv = false;  // Or from Parquet, whose strings are read alike.
   // Whether some of them could be read differently in a part of the input.
   bool rest_on_others = false;
   bool need_no_zone = false;  // So far, every timestamp of the input has said where it is.
   size_t generation = 0;      // How often the reader had been given new columns.
+  uint64_t rows_in_input = 0;  // If that is known beforehand.
 
   size_t size() const { return batch.rows + invalid.size(); }
   // The number, in the whole input, of a row of `batch`.
@@ -115,6 +126,8 @@ class RecordReader {
   // it needs more input. Throws Error at input that cannot be read on from, and at an invalid record unless
   // `keep_invalid`.
   std::optional<Records> next(size_t text_bytes = kRecordBytesMax);
+  // Whether it needs neither the rest of the input nor finish().
+  bool has_all_input() const;
   // Whether records wait for later input: to show what they mean, or for the checksum of their compression.
   bool holds_records() const;
   bool awaits_checksum() const;
@@ -128,7 +141,7 @@ class RecordReader {
   bool has_much_to_do() const;
 
   // What it holds besides a step's text: the start of a record whose end has yet to come, and what it has to
-  // remember of earlier input, which is mostly the window of its compression.
+  // remember of earlier input, which is mostly the window of its compression, or the pages of Parquet.
   size_t unfinished_bytes() const;
   size_t window_bytes() const;
 

@@ -1,4 +1,5 @@
 // COPY. The wire protocol parses and prints; this checks the options and moves the rows.
+#include "base/finalized.h"
 #include "format/parse.h"
 #include "format/readers/conventions.h"
 #include "query/bind/level.h"
@@ -24,6 +25,7 @@ CopyOptions defaults_for(const std::string& format) {
   if (format == "csv") return {.format = Format::kCsv, .delimiter = ',', .null_text = ""};
   if (format == "binary") return {.format = Format::kBinary};
   if (format == "text") return {};
+  if (format == "parquet") return refuse_until_finalized("Parquet"), CopyOptions{.format = Format::kParquet};
   throw Error(sqlstate::kInvalidParameter, "COPY format \"{}\" not recognized", format);
 }
 
@@ -39,6 +41,8 @@ CopyOptions copy_options(Nodes definitions) {
       Settings().set("client_encoding", option.value.value_or(""));
     } else if (options.format == Format::kBinary) {
       throw Error(code::kSyntax, "cannot specify {} in BINARY mode", option.name);
+    } else if (options.format == Format::kParquet && option.name != "repeated_hour") {
+      unsupported(fmt::format("COPY option \"{}\" with this format", option.name));
     } else if (option.name == "header") {
       refuse_if(option.value == "match", "HEADER MATCH");
       options.header = !option.value || format::parse_boolean(*option.value);
@@ -156,6 +160,15 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
                                      std::move(defaults), std::move(options));
 }
 
+// The file may lack some columns, and have other fields.
+void match_by_name(const Binder& binder, const Target& target, CopyOptions& options) {
+  if (target.stream) options.open_column = target.stream->options.open_column;
+  for (uint32_t column = 0; const Expr& absent : target.defaults(binder.environment, {})) {
+    if (Column value = expr::repeat(absent); !value.is_null(0)) options.rules[column].default_value = std::move(value);
+    ++column;
+  }
+}
+
 Query whole_table(Binder& binder, const PgQuery__RangeVar& table, const std::vector<std::string>& names) {
   Level level{.binder = binder};
   OpenQuery rows{bind_table(level, table).plan};
@@ -178,6 +191,8 @@ Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy) {
     const Target target(binder, *copy.relation);
     options.table = copy.relation->relname;
     const std::vector<uint32_t> listed = listed_columns(target.columns(), names);
+    options.picks_fields = options.format == Format::kParquet && !names.empty();
+    if (options.format == Format::kParquet && names.empty()) match_by_name(binder, target, options);
     return {{},
             [target, listed, defaults = target.defaults(binder.environment, listed),
              options](SessionState& session) { return copy_in(session, target, listed, defaults, options); }};

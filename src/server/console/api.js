@@ -62,6 +62,14 @@ export async function sql(text, signal, parameters = {}) {
   return reply;
 }
 
+const PARQUET = 'application/vnd.apache.parquet';
+
+// The last statement's rows as a file. One without rows gives what sql() does.
+export async function parquet(text, signal) {
+  const response = await request('v1/sql', {method: 'POST', body: text, headers: {Accept: PARQUET}, signal});
+  return response.headers.get('Content-Type') === PARQUET ? {file: await response.blob()} : parse(await response.text());
+}
+
 // Rows as objects.
 export async function select(text) {
   const {columns, rows} = await sql(text, AbortSignal.timeout(12000));

@@ -1,11 +1,12 @@
 // The SQL editor.
 
 import {recall, remember} from './address.js';
-import {Refusal, sql} from './api.js';
-import {$, count, note, table} from './dom.js';
+import {Refusal, parquet, sql} from './api.js';
+import {$, count, element, note, table} from './dom.js';
 
 const ROWS_SHOWN = 1000;
 const CELLS_SHOWN = 30000; // More would freeze the page.
+const DOWNLOAD_MILLIS = 60000; // For the browser to begin saving a file.
 const WHAT_STAYS = 'Records that had been written stay in their tables, and so does what was committed. Other changes are undone.';
 
 let running = null;
@@ -20,7 +21,24 @@ function explain(error, text) {
   return `Failed after ${completed.length} of the statements (${completed.slice(-10).join(', ')}): ${message}. ${WHAT_STAYS}`;
 }
 
-async function run() {
+// These two return what to say of the outcome.
+async function showRows(text, signal) {
+  const {columns, rows, more, warnings, command} = await sql(text, signal, {max_rows: ROWS_SHOWN});
+  const shown = rows.slice(0, CELLS_SHOWN / columns.length);
+  if (columns.length) $('#answer').replaceChildren(table(columns, shown, command === 'EXPLAIN' ? Infinity : undefined));
+  return {done: more || shown.length < rows.length ? `The first ${count(shown.length)} rows` : command, warnings};
+}
+
+async function download(text, signal) {
+  const {file, warnings = [], command} = await parquet(text, signal);
+  if (!file) return {done: `${command}, which has no rows to save,`, warnings};
+  const href = URL.createObjectURL(file);
+  element('a', {href, download: 'rows.parquet'}).click();
+  setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_MILLIS);
+  return {done: `Downloaded ${count(file.size)} bytes`, warnings};
+}
+
+async function run(action) {
   if (running) return;
   const {value, selectionStart, selectionEnd} = $('#sql');
   const text = value.slice(selectionStart, selectionEnd) || value;
@@ -30,13 +48,8 @@ async function run() {
   say('Running…');
   const began = performance.now();
   try {
-    const {columns, rows, more, warnings, command} = await sql(text, running.signal, {max_rows: ROWS_SHOWN});
-    const shown = rows.slice(0, CELLS_SHOWN / columns.length);
-    if (columns.length) $('#answer').replaceChildren(table(columns, shown, command === 'EXPLAIN' ? Infinity : undefined));
-    say([
-      `${more || shown.length < rows.length ? `The first ${count(shown.length)} rows` : command} in ${count(performance.now() - began)} ms`,
-      ...warnings.map(({message}) => message),
-    ].join(' · '));
+    const {done, warnings} = await action(text, running.signal);
+    say([`${done} in ${count(performance.now() - began)} ms`, ...warnings.map(({message}) => message)].join(' · '));
   } catch (error) {
     say(explain(error, text), 'bad');
   }
@@ -48,13 +61,15 @@ $('#sql').value = recall('sql') ?? $('#sql').value;
 // An address ends up in the browser's history, where no password belongs.
 $('#sql').oninput = ({target: {value}}) => remember('sql', /password|connection/i.test(value) ? '' : value);
 // A statement can end within a double click, or while a key is held, and must not run again for that.
-$('#run').onclick = ({detail: clicks}) => {
-  if (clicks <= 1) run();
-};
-$('#run').onkeydown = (event) => {
-  if (event.key === 'Enter' && event.repeat) event.preventDefault();
-};
+for (const [button, action] of [[$('#run'), showRows], [$('#download'), download]]) {
+  button.onclick = ({detail: clicks}) => {
+    if (clicks <= 1) run(action);
+  };
+  button.onkeydown = (event) => {
+    if (event.key === 'Enter' && event.repeat) event.preventDefault();
+  };
+}
 $('#stop').onclick = () => running.abort();
 $('#sql').onkeydown = (event) => {
-  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey) && !event.repeat) run();
+  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey) && !event.repeat) run(showRows);
 };

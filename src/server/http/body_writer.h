@@ -11,6 +11,8 @@ class BodyWriter {
       : connection_(connection), response_(std::move(response)) {}
 
   Buffer& out() { return out_; }
+  // Until it first sends.
+  Response& response() { return response_; }
 
   // Until it first sends, the route may still throw, and get an error status.
   Task<> send_if_large() {

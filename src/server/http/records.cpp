@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "feed/fields.h"
+#include "format/parquet/format.h"
 #include "format/parse.h"
 #include "format/print.h"
 #include "format/readers/local_times.h"
@@ -38,6 +39,7 @@ std::optional<Syntax> syntax_of(const Request& request) {
     return Syntax::kNdjson;
   if (type == "application/json") return Syntax::kJson;
   if (type == "text/csv" || type == "text/tab-separated-values") return Syntax::kCsv;
+  if (type == format::parquet::kMediaType) return Syntax::kParquet;
   // What tools send when they were told no type.
   for (const char* vague : {"", "application/x-www-form-urlencoded", "application/octet-stream", "text/plain",
                             "application/gzip", "application/zstd"}) {
@@ -332,7 +334,7 @@ Task<> post_records(const Call& call, std::string table_name) {
     co_return co_await respond_with(
         call.connection,
         Error(sqlstate::kUnsupported,
-              "send application/x-ndjson, application/json or text/csv, plain or with gzip or zstd"),
+              "send application/x-ndjson, application/json, text/csv or {}, plain or with gzip or zstd", format::parquet::kMediaType),
         {.status = 415});
   }
 

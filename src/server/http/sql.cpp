@@ -1,7 +1,12 @@
 // POST /v1/sql
 
+#include <absl/strings/ascii.h>
+
+#include "base/finalized.h"
+#include "format/parquet/format.h"
 #include "format/parse.h"
 #include "format/print.h"
+#include "format/scan.h"
 #include "format/writer.h"
 #include "query/parse/errors.h"
 #include "query/session.h"
@@ -10,6 +15,7 @@
 #include "server/http/body_writer.h"
 #include "server/http/call.h"
 #include "server/input_charge.h"
+#include "server/parquet_export.h"
 #include "server/parse_sql.h"
 #include "server/plain_insert.h"
 #include "server/running.h"
@@ -44,6 +50,20 @@ uint64_t rows_max_of(const Request& request) {
   return rows;
 }
 
+// Whether Accept names it, and gives JSON no greater weight.
+bool prefers_parquet(const Request& request) {
+  std::map<std::string, double> weights;
+  const std::string accepted = absl::AsciiStrToLower(std::string(request.header("accept")));
+  for (const auto range : std::views::split(accepted, ',')) {
+    const std::string_view text(range);
+    const size_t weight = text.find("q=");
+    weights[std::string(format::trim(text.substr(0, text.find(';'))))] =
+        weight == std::string_view::npos ? 1 : std::strtod(std::string(text.substr(weight + 2)).c_str(), nullptr);
+  }
+  const double weight = weights[std::string(format::parquet::kMediaType)];
+  return weight > 0 && weight >= weights["application/json"];
+}
+
 // Runs a body's statements in turn, and answers with the last one's result.
 class SqlCall {
  public:
@@ -75,17 +95,24 @@ class SqlCall {
       co_return co_await call_.connection.respond(response_for(*error), fmt::format("{{{}}}\n", members));
     }
     // The status is out. The stream is left unfinished, so that no client takes a part for the whole.
+    if (body_.response().content_type == format::parquet::kMediaType) co_return;
     body_.out().append(fmt::format("],{}}}\n", members));
     co_await body_.send();
   }
 
   Task<> answer() {
+    const bool wants_parquet = prefers_parquet(call_.request);
+    if (wants_parquet) refuse_until_finalized("Parquet");
     std::string sql = co_await read_sql(call_.connection, charge_);
     std::unique_ptr<Execution> execution =
         co_await watched(try_plain_insert(call_.services.runtime, session_, sql));
     if (!execution)
       execution = co_await start_last(co_await parse_sql(call_.services.runtime, std::move(sql), charge_));
-    co_await write_result(*execution);
+    const Execution::Kind kind = execution->kind();
+    const bool is_parquet =
+        (wants_parquet && kind != Execution::Kind::kCommand) ||
+        (kind == Execution::Kind::kCopyOut && execution->copy_options().format == query::CopyOptions::Format::kParquet);
+    co_await (is_parquet ? write_parquet(*execution) : write_result(*execution));
   }
 
   // Gives up on `task` if the client does, or it is cancelled before it commits.
@@ -123,6 +150,38 @@ class SqlCall {
     co_return execution;
   }
 
+  Task<> commit() {
+    if (session_.transaction() != query::Session::Transaction::kIdle) {
+      throw Error(query::code::kActiveTransaction,
+                  "a transaction cannot outlast its request. Any writes to stream tables stay, and the rest "
+                  "is undone; end the body with COMMIT");
+    }
+    return watched(session_.commit_group());
+  }
+
+  // What JSON has after its rows goes into the footer.
+  Task<> write_parquet(Execution& execution) {
+    body_.response().content_type = format::parquet::kMediaType;
+    ParquetExport file(call_.services.runtime, call_.services.queries, session_, execution.columns(),
+                       [this](std::string_view bytes) {
+                         body_.out().append(bytes);
+                         return body_.send_if_large();
+                       });
+    std::map<std::string, std::string> notes;
+    for (uint64_t rows_left = rows_max_; std::optional<Batch> batch = co_await watched(execution.next());
+         rows_left -= batch->rows) {
+      co_await file.write(batch->slice(0, std::min<uint64_t>(batch->rows, rows_left)));
+      if (batch->rows <= rows_left) continue;
+      notes["millrace.more"] = "true";
+      break;
+    }
+    co_await commit();
+    std::string warnings;
+    for (const Error& warning : session_.take_warnings()) warnings += (warnings.empty() ? "[" : ",") + to_json(warning);
+    if (!warnings.empty()) notes["millrace.warnings"] = warnings + "]";
+    co_await file.finish(std::move(notes));
+  }
+
   Task<> write_result(Execution& execution) {
     const bool has_rows = execution.kind() != Execution::Kind::kCommand;
     Buffer& out = body_.out();
@@ -133,12 +192,7 @@ class SqlCall {
     }
     out.append(R"(],"rows":[)");
     if (has_rows) co_await write_rows(execution);
-    if (session_.transaction() != query::Session::Transaction::kIdle) {
-      throw Error(query::code::kActiveTransaction,
-                  "a transaction cannot outlast its request. Any writes to stream tables stay, and the rest "
-                  "is undone; end the body with COMMIT");
-    }
-    co_await watched(session_.commit_group());
+    co_await commit();
     out.append(R"(],"warnings":[)");
     for (std::string_view comma; const Error& warning : session_.take_warnings()) {
       out.append(std::exchange(comma, ","));

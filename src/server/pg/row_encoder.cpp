@@ -29,7 +29,8 @@ void write_row_description(Buffer& out, const Schema& columns, const Formats& fo
 }
 
 void write_copy_response(Buffer& out, char type, const query::Execution& copy) {
-  const bool binary = copy.copy_options().format == CopyFormat::kBinary;
+  const CopyFormat format = copy.copy_options().format;
+  const bool binary = format == CopyFormat::kBinary || format == CopyFormat::kParquet;
   Reply reply(out, type);
   reply.number(static_cast<int8_t>(binary)).number(static_cast<int16_t>(copy.columns().size()));
   for (size_t left = copy.columns().size(); left > 0; --left) reply.number(static_cast<int16_t>(binary));

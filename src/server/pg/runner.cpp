@@ -4,6 +4,7 @@
 #include "query/parse/errors.h"
 #include "query/settings.h"
 #include "server/encode_rows.h"
+#include "server/parquet_export.h"
 #include "server/record_stream.h"
 
 namespace millrace::server::pg {
@@ -13,6 +14,7 @@ using query::Execution;
 
 format::Syntax syntax_of(query::CopyOptions::Format format) {
   if (format == query::CopyOptions::Format::kCsv) return format::Syntax::kCopyCsv;
+  if (format == query::CopyOptions::Format::kParquet) return format::Syntax::kParquet;
   return format == query::CopyOptions::Format::kText ? format::Syntax::kCopyText
                                                      : format::Syntax::kCopyBinary;
 }
@@ -49,6 +51,10 @@ Task<> Runner::run(Portal& portal, size_t rows_max) {
   if (!portal.ended && execution.kind() != Execution::Kind::kCommand) {
     if (execution.kind() == Execution::Kind::kCopyIn) {
       co_await receive_rows(execution);
+      portal.ended = true;
+    } else if (execution.kind() == Execution::Kind::kCopyOut &&
+               execution.copy_options().format == query::CopyOptions::Format::kParquet) {
+      co_await send_parquet(execution);
       portal.ended = true;
     } else {
       co_await send_rows(portal,
@@ -92,6 +98,20 @@ Task<> Runner::send_rows(Portal& portal, size_t rows_max) {
   }
 }
 
+Task<> Runner::send_parquet(Execution& copy) {
+  ParquetExport file(runtime_, queries_, session_, copy.columns(), std::bind_front(&Runner::send_copy_data, this));
+  write_copy_response(wire_.out(), 'H', copy);
+  while (std::optional<Batch> batch = co_await guarded(copy.next())) co_await file.write(std::move(*batch));
+  co_await file.finish();
+  wire_.send('c');
+}
+
+Task<> Runner::send_copy_data(std::string_view bytes) {
+  throw_if_cancelled();
+  wire_.send('d').bytes(bytes);
+  if (wire_.should_flush()) co_await wire_.flush();
+}
+
 Task<> Runner::receive_rows(Execution& copy) {
   write_copy_response(wire_.out(), 'G', copy);
   co_await wire_.flush();
@@ -103,6 +123,7 @@ Task<> Runner::receive_rows(Execution& copy) {
        .dialect = {given.header, given.delimiter, given.quote, given.escape, given.null_text},
        .schema = copy.columns(),
        .rules = given.rules,
+       .open_column = given.open_column,
        .key = given.key,
        .event_time = given.event_time,
        .values = query::format_options(given.zone.value_or("UTC"), session_.show("DateStyle")),
@@ -110,6 +131,7 @@ Task<> Runner::receive_rows(Execution& copy) {
        .conventions = {.repeated_hour = given.repeated_hour.transform(format::parse_hour_pass)
                                             .value_or(format::HourPass::kUnstated)},
        .keep_invalid = session_.sets_invalid_aside(),
+       .picks_fields = given.picks_fields,
        .make_spool_file = spool_files_of(queries_)},
       [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); },
       [&] { return copy.note_wait(); });

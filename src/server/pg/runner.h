@@ -75,6 +75,8 @@ class Runner {
 
   void throw_if_cancelled() const;
   Task<> send_rows(Portal& portal, size_t rows_max);
+  Task<> send_parquet(query::Execution& copy);
+  Task<> send_copy_data(std::string_view bytes);
   Task<> receive_rows(query::Execution& copy);
   Task<Bytes> gather_copy_data(size_t wanted_bytes, bool& done);
 

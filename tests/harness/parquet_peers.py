@@ -1,0 +1,86 @@
+"""What parquet.py runs in conda-forge's Python. Only the standard library's values pass between them."""
+
+import io
+import pickle
+import sys
+import tempfile
+import traceback
+from datetime import datetime, timezone
+from typing import Any
+
+import duckdb
+import polars
+import pyarrow
+import pyarrow.parquet
+
+
+def type_named(name: str) -> Any:
+    """Such as "int32()" or "decimal128(9, 3)"."""
+    return eval(name, vars(pyarrow).copy())
+
+
+def table_of(types: dict[str, str], rows: list[tuple[Any, ...]]) -> Any:
+    return pyarrow.table({name: pyarrow.array([row[place] for row in rows], type_named(kind))
+                          for place, (name, kind) in enumerate(types.items())})
+
+
+def by_pyarrow(types: dict[str, str], rows: list[tuple[Any, ...]], **options: Any) -> bytes:
+    file = io.BytesIO()
+    pyarrow.parquet.write_table(table_of(types, rows), file, **options)
+    return file.getvalue()
+
+
+def by_polars(types: dict[str, str], rows: list[tuple[Any, ...]], **options: Any) -> bytes:
+    file = io.BytesIO()
+    polars.DataFrame(table_of(types, rows)).write_parquet(file, **options)
+    return file.getvalue()
+
+
+def connect() -> Any:
+    connection = duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 1})
+    connection.execute("SET TimeZone = 'UTC'")
+    return connection
+
+
+def by_duckdb(types: dict[str, str], rows: list[tuple[Any, ...]], options: str = "") -> bytes:
+    with tempfile.NamedTemporaryFile() as file, connect() as connection:
+        connection.register("given", table_of(types, rows))
+        connection.execute(f"COPY given TO '{file.name}' (FORMAT parquet, USE_TMP_FILE false {options})")
+        return file.read()
+
+
+def rows_of(table: Any) -> list[tuple[Any, ...]]:
+    def plain(value: Any) -> Any:
+        return value.astimezone(timezone.utc) if isinstance(value, datetime) and value.tzinfo else value
+
+    return [tuple(map(plain, row.values())) for row in table.to_pylist()]
+
+
+def read_by_pyarrow(data: bytes) -> tuple[list[str], list[tuple[Any, ...]]]:
+    """Its types and rows."""
+    table = pyarrow.parquet.read_table(io.BytesIO(data), page_checksum_verification=True)
+    return [str(kind) for kind in table.schema.types], rows_of(table)
+
+
+def ask_duckdb(data: bytes, query: str) -> tuple[list[str], list[tuple[Any, ...]]]:
+    """Likewise, of a query that has {} for the file."""
+    with tempfile.NamedTemporaryFile(suffix=".parquet") as file, connect() as connection:
+        file.write(data)
+        file.flush()
+        answer = connection.sql(query.format(f"'{file.name}'"))
+        return [str(kind) for kind in answer.types], rows_of(answer.to_arrow_table())
+
+
+def serve() -> None:
+    while sys.stdin.buffer.peek(1):  # type: ignore[attr-defined]
+        function, arguments, options = pickle.load(sys.stdin.buffer)
+        try:
+            reply = pickle.dumps((globals()[function](*arguments, **options), ""))
+        except Exception:
+            reply = pickle.dumps((None, traceback.format_exc()))
+        sys.stdout.buffer.write(reply)
+        sys.stdout.buffer.flush()
+
+
+if __name__ == "__main__":
+    serve()
