@@ -40,7 +40,11 @@ backup::Location location_of(const Options& options) {
 // A client that has opened a location.
 struct StoreClient : Client {
   StoreClient(const ClientOptions& options, const backup::Location& location)
-      : Client(options), store(stores.open(location)), place{location, *store} {}
+      : Client(options), store(stores.open(location)), place{location, *store} {
+    if (const char* command = std::getenv(backup::kCredentialsCommand);
+        command != nullptr && *command != '\0')
+      stores.use_credentials_command(command);
+  }
 
   backup::Session session{rpc, seeds, report};
   backup::SystemStores stores{runtime};

@@ -61,9 +61,6 @@ void set_connector(PublicationDef& def, const std::map<std::string, std::string>
       refuse("a publication's connector cannot be changed; create another publication");
   } else if (connector != given.end() && (connector->second == "kafka" || connector->second == "webhook")) {
     def.options.insert(*connector);
-  } else if (connector != given.end() && connector->second == "parquet") {
-    throw Error(sqlstate::kUnsupported,
-                "a publication with connector = 'parquet' is not supported; export with COPY ... TO STDOUT (FORMAT parquet)");
   } else {
     refuse("a publication needs WITH (connector = 'kafka') or WITH (connector = 'webhook')");
   }

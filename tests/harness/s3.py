@@ -114,6 +114,7 @@ class StandIn(ThreadingHTTPServer):
         self.objects: dict[str, tuple[bytes, datetime]] = {}
         self.written: list[tuple[str, int]] = []
         self.locks_objects = False
+        self.token = TOKEN  # Earlier ones have expired.
         # With versioning: each key's versions by their ids, oldest first. A delete marker has no body.
         self.versions: dict[str, dict[str, bytes | None]] | None = None
         # Each request is first sent on to this address, with a further parameter as Amazon adds one.
@@ -212,8 +213,10 @@ class Handler(BaseHTTPRequestHandler):
         signature = signature_of(self.command, path, query, signed, body)
         required = {"host", *(name.lower() for name in self.headers if name.lower().startswith("x-amz-"))}
         if (fields["Signature"] != signature or fields["Credential"] != f"{ACCESS_KEY}/{scope}"
-                or not required <= set(names) or self.headers["x-amz-security-token"] != TOKEN):
+                or not required <= set(names)):
             raise Refusal(403, "SignatureDoesNotMatch")
+        if self.headers["x-amz-security-token"] != self.server.token:
+            raise Refusal(400, "ExpiredToken")
         if self.headers["x-amz-content-sha256"] != payload:
             raise Refusal(400, "XAmzContentSHA256Mismatch")
         digest = base64.b64encode(hashlib.md5(body).digest()).decode()

@@ -1,8 +1,11 @@
 """Directories and buckets that hold many backups, and what can go wrong with them."""
 
 import itertools
+import json
+import re
 import ssl
 import subprocess
+import threading
 from collections.abc import Callable
 from datetime import timedelta
 from pathlib import Path
@@ -206,6 +209,41 @@ def test_a_bucket_that_redirects_and_breaks_its_lists(cluster: Cluster, bucket: 
     assert "this process" not in cluster.run("backup", URL, "--keep", 1, env=bucket.environment).stdout
     cluster.run("restore", URL, "--table", "t", "--as", "u", env=bucket.environment)
     assert held(cluster[0], "u") == 100_000
+
+
+def test_credentials_that_expire_are_renewed(cluster: Cluster, bucket: s3.StandIn, tmp_path: Path) -> None:
+    issued, draft = tmp_path / "credentials", tmp_path / "draft"
+    steps = ["PUT leases/", "PUT data/.*component", "PUT backups/", "GET data/.*component"]
+    one_at_a_time = threading.Lock()
+
+    def issue(token: str) -> None:
+        draft.write_text(json.dumps({"Version": 1, "AccessKeyId": s3.ACCESS_KEY,
+                                     "SecretAccessKey": s3.SECRET_KEY, "SessionToken": token}))
+        draft.rename(issued)
+        bucket.token = token
+
+    def expire(method: str, key: str) -> None:
+        with one_at_a_time:
+            if steps and re.match(steps[0], f"{method} {key}"):
+                issue(f"token{len(steps)}")
+                steps.pop(0)
+                raise s3.Refusal(400, "ExpiredToken")
+
+    issue("first")
+    bucket.before = expire
+    environment = {name: value for name, value in bucket.environment.items() if "_KEY" not in name}
+    environment["MILLRACE_S3_CREDENTIALS_COMMAND"] = f"cat {issued}"
+    add(cluster[0], 1, 300_000)
+    runs = [cluster.run("backup", URL, env=environment),
+            cluster.run("restore", URL, "--table", "t", "--as", "u", env=environment)]
+    assert not steps and not any("this process" in run.stdout for run in runs)
+    assert held(cluster[0], "u") == 300_000
+
+    assert "ExpiredToken" in cluster.run("backup", URL, env=bucket.environment, check=False).stderr
+    bucket.token = "one that the command does not give"
+    assert "ExpiredToken" in cluster.run("backup", URL, env=environment, check=False).stderr
+    issued.unlink()
+    assert "COMMAND has failed" in cluster.run("backup", URL, env=environment, check=False).stderr
 
 
 def test_keep_leaves_no_version_of_what_it_deletes(cluster: Cluster, bucket: s3.StandIn) -> None:

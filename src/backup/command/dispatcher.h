@@ -21,10 +21,14 @@ class Dispatcher {
   // Fills in the request's `access`.
   template <class Request>
   Task<Result<typename Request::Reply>> call(Address node, Request request) {
-    if (!relayed_.contains(node)) {
-      request.access = Direct{place_.location, proof_};
+    for (int renewals = 0; !relayed_.contains(node); ++renewals) {
+      const Location location = co_await place_.store.renewed(place_.location, "");
+      request.access = Direct{location, proof_};
       auto reply = co_await session_.rpc.call(node, request, kCopyTimeMax);
       if (reply || !reply.error().is(sqlstate::kStoreFailed)) co_return reply;
+      if (renewals < kRenewalsMax &&
+          co_await place_.store.renewed(location, reply.error().message()) != location)
+        continue;
       if (relayed_.empty()) {
         session_.report(
             fmt::format("Nodes that cannot use the location copy through this process. For {}, {}", node,
@@ -55,6 +59,7 @@ class Dispatcher {
  private:
   static constexpr size_t kRelaysMax = 3;
   static constexpr size_t kCallsPerRelay = 2;
+  static constexpr int kRenewalsMax = 3;  // A copy that outlasts so many credentials is relayed.
 
   const Session& session_;
   const Place& place_;

@@ -62,8 +62,10 @@ Bucket parse_bucket(std::string_view path, const Environment& environment) {
       throw Error(sqlstate::kInvalidParameter, "the prefix in a bucket cannot have \"{}\" as a part", part);
     bucket.prefix += part + "/";
   }
-  if (bucket.access_key.empty() || bucket.secret_key.empty())
-    throw Error(sqlstate::kInvalidParameter, "s3:// needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+  if ((bucket.access_key.empty() || bucket.secret_key.empty()) && environment(kCredentialsCommand).empty()) {
+    throw Error(sqlstate::kInvalidParameter, "s3:// needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or {}",
+                kCredentialsCommand);
+  }
   if (bucket.region.empty()) bucket.region = "us-east-1";
   if (!is_made_of(bucket.region, "-_"))
     throw Error(sqlstate::kInvalidParameter, "\"{}\" is not the name of a region", bucket.region);

@@ -29,6 +29,28 @@ struct ObjectInfo {
   Timestamp modified_at;  // By the store's clock.
 };
 
+struct Directory {
+  std::string path;   // Absolute.
+  uint32_t user = 0;  // Its files are private, so only this user's processes may make them.
+
+  bool operator==(const Directory&) const = default;
+};
+
+// It holds secrets, and must be neither stored nor logged.
+struct Bucket {
+  std::string url;     // Of the bucket itself, without a slash at the end.
+  std::string prefix;  // Empty, or with one.
+  std::string region;
+  std::string access_key;
+  std::string secret_key;
+  std::string session_token;
+  std::string authorities;  // As in HttpRequest.
+
+  bool operator==(const Bucket&) const = default;
+};
+
+using Location = std::variant<Directory, Bucket>;
+
 // What a call has done is durable, and shows in every later call by anybody. Each throws kStoreFailed once
 // trying again has not helped.
 class ObjectStore {
@@ -50,25 +72,26 @@ class ObjectStore {
     return list_all(std::move(prefix));
   }
   virtual Task<> remove_versions(std::string key) { return remove(std::move(key)); }
-};
 
-struct Directory {
-  std::string path;   // Absolute.
-  uint32_t user = 0;  // Its files are private, so only this user's processes may make them.
-};
+  // For writers that must not overwrite what they have not seen. A tag follows an object's contents, and is
+  // empty if there is no object. put_if() writes only if the object still has `tag`, and gives the new one.
+  // Finding `contents` there already counts as writing them, so what fences must name its writer. Only
+  // buckets have these.
+  virtual Task<std::string> tag_of(std::string /*key*/) { refuse_conditions(); }
+  virtual Task<std::optional<std::string>> put_if(std::string /*key*/, Bytes /*contents*/,
+                                                  std::string /*tag*/) {
+    refuse_conditions();
+  }
 
-// It holds secrets, and must be neither stored nor logged.
-struct Bucket {
-  std::string url;     // Of the bucket itself, without a slash at the end.
-  std::string prefix;  // Empty, or with one.
-  std::string region;
-  std::string access_key;
-  std::string secret_key;
-  std::string session_token;
-  std::string authorities;  // As in HttpRequest.
-};
+  // Its own location, with current credentials if it can renew them. `failure` is what another process has
+  // met there, if anything.
+  virtual Task<Location> renewed(Location location, std::string /*failure*/) { co_return location; }
 
-using Location = std::variant<Directory, Bucket>;
+ private:
+  [[noreturn]] static void refuse_conditions() {
+    throw Error(sqlstate::kUnsupported, "only a bucket can be written on a condition");
+  }
+};
 
 // Touches nothing yet. Throws kStoreFailed for a location that this process cannot use.
 using OpenStore = std::function<std::unique_ptr<ObjectStore>(const Location&)>;

@@ -18,7 +18,11 @@ constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kRetryDelayMax = 4s;
 constexpr Duration kPatience = 30s;  // From the first failure of a request.
 constexpr int kTemporaryRedirect = 307;
+constexpr int kNotFound = 404;
+constexpr int kPreconditionFailed = 412;
+constexpr int kEmptyRange = 416;
 constexpr int kRedirectsMax = 5;
+constexpr size_t kErrorBytesMax = size_t{64} << 10;
 
 bool may_pass(const Result<HttpResponse>& response) {
   if (!response) return response.error().is(sqlstate::kUnavailable);
@@ -26,6 +30,35 @@ bool may_pass(const Result<HttpResponse>& response) {
   return status == 408 || status == 409 || status == 429 ||
          (status >= 500 && status != 501 && status != 507) ||
          (status == 400 && parse_s3_error(response->body.view()).code == "RequestTimeout");
+}
+
+// As S3 and its imitations say that temporary credentials are no longer good.
+bool tells_of_expiry(std::string_view text) {
+  constexpr std::string_view kCodes[] = {"ExpiredToken", "TokenRefreshRequired", "InvalidToken",
+                                         "InvalidAccessKeyId"};
+  return std::ranges::any_of(kCodes, [&](std::string_view code) { return text.contains(code); });
+}
+
+bool refuses_credentials(const Result<HttpResponse>& response) {
+  return response && response->status / 100 == 4 &&
+         tells_of_expiry(parse_s3_error(response->body.view()).code);
+}
+
+HttpRequest with_credentials(HttpRequest request, const Bucket& bucket) {
+  request.user = bucket.access_key;
+  request.password = bucket.secret_key;
+  request.signed_for = fmt::format("aws:amz:{}:s3", bucket.region);
+  request.authorities = bucket.authorities;
+  if (!bucket.session_token.empty())
+    request.headers.push_back("x-amz-security-token: " + bucket.session_token);
+  return request;
+}
+
+std::string tag_in(const HttpResponse& response) {
+  const auto found = response.headers.find("etag");
+  if (found == response.headers.end() || found->second.empty())
+    throw Error(sqlstate::kStoreFailed, "the bucket has answered without an ETag");
+  return found->second;
 }
 
 std::string md5(std::string_view text) {
@@ -116,6 +149,41 @@ class S3Store final : public ObjectStore {
     }
   }
 
+  // The answer to a HEAD would not say whether it is the key or the bucket that is missing.
+  Task<std::string> tag_of(std::string key) override {
+    HttpRequest request{.url = url_of(key), .headers = {"Range: bytes=0-0"}};
+    Result<HttpResponse> response = co_await send_patiently(request, {});
+    if (response && response->status == kEmptyRange) {
+      request.headers.clear();
+      response = co_await send_patiently(request, {});
+    }
+    co_return body_of(request, response) ? tag_in(*response) : "";
+  }
+
+  Task<std::optional<std::string>> put_if(std::string key, Bytes contents, std::string tag) override {
+    const HttpRequest request{.method = "PUT",
+                              .url = url_of(key),
+                              .headers = {tag.empty() ? "If-None-Match: *" : "If-Match: " + tag},
+                              .body = contents};
+    const Result<HttpResponse> response = co_await send_patiently(request, {});
+    if (response && response->status == kNotFound &&
+        parse_s3_error(response->body.view()).code == "NoSuchKey")
+      co_return std::nullopt;
+    if (!response || response->status != kPreconditionFailed) {
+      body_of(request, response);
+      co_return tag_in(*response);
+    }
+    // What stands in its way may be an earlier try of its own, whose answer was lost.
+    const HttpRequest read{.url = request.url, .response_bytes_max = contents.size() + kErrorBytesMax};
+    const Result<HttpResponse> found = co_await send_patiently(read, {});
+    if (!found && !may_pass(found)) co_return std::nullopt;  // It is longer.
+    co_return body_of(read, found) == contents ? std::optional(tag_in(*found)) : std::nullopt;
+  }
+
+  Task<Location> renewed(Location location, std::string failure) override {
+    co_return co_await renew(std::get<Bucket>(location), tells_of_expiry(failure));
+  }
+
  private:
   using Check = std::function<void(std::string_view body)>;
 
@@ -160,23 +228,18 @@ class S3Store final : public ObjectStore {
   // Returns the response's body, or nothing if there is no such key. If `check` throws at a body, that
   // counts as a failure which may pass.
   Task<std::optional<Bytes>> send(HttpRequest request, Check check = {}) {
-    request.user = bucket_.access_key;
-    request.password = bucket_.secret_key;
-    request.signed_for = fmt::format("aws:amz:{}:s3", bucket_.region);
-    request.authorities = bucket_.authorities;
-    if (!bucket_.session_token.empty())
-      request.headers.push_back("x-amz-security-token: " + bucket_.session_token);
+    co_return body_of(request, co_await send_patiently(request, std::move(check)));
+  }
 
-    const Result<HttpResponse> response = co_await send_patiently(request, std::move(check));
+  std::optional<Bytes> body_of(const HttpRequest& request, const Result<HttpResponse>& response) {
     if (response && response->status / 100 == 2) {
       keeps_versions_ |=
           response->headers.contains("x-amz-version-id") || response->headers.contains("x-amz-delete-marker");
-      co_return response->body;
+      return response->body;
     }
     std::string why = response ? fmt::format("status {}", response->status) : response.error().message();
     if (const S3Error error = parse_s3_error(response ? response->body.view() : ""); !error.code.empty()) {
-      if ((error.code == "NoSuchKey" || error.code == "NoSuchVersion") && !request.body)
-        co_return std::nullopt;
+      if ((error.code == "NoSuchKey" || error.code == "NoSuchVersion") && !request.body) return std::nullopt;
       why = fmt::format("{} ({})", error.code, error.message);
     }
     const bool keeps_version = response && !may_pass(response) && request.url.contains("?versionId=");
@@ -184,20 +247,28 @@ class S3Store final : public ObjectStore {
                 request.method, request.url, why);
   }
 
+  Task<Bucket> renew(Bucket bucket, bool were_refused) {
+    if (!stores_.credentials()) co_return bucket;
+    co_return co_await stores_.credentials()->renew(std::move(bucket), were_refused);
+  }
+
   Task<Result<HttpResponse>> send_patiently(HttpRequest request, Check check) {
     Runtime& runtime = stores_.runtime();
     std::optional<Instant> deadline;
     for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kRetryDelayMax)) {
-      auto [response] = co_await stores_.run([request](std::stop_token stop) {
-        return std::tuple(send_and_follow(with_payload_hash(request), stop));
-      });
+      const Bucket used = co_await renew(bucket_, false);
+      auto [response] =
+          co_await stores_.run([request = with_credentials(request, used)](std::stop_token stop) {
+            return std::tuple(send_and_follow(with_payload_hash(request), stop));
+          });
       try {
         if (check && response && response->status / 100 == 2) check(response->body.view());
       } catch (const Error& error) {
         response = fail(sqlstate::kUnavailable, "{}", error.message());
       }
       if (!deadline) deadline = runtime.now() + kPatience;
-      if (!may_pass(response) || runtime.now() > *deadline) co_return response;
+      const bool has_others = refuses_credentials(response) && co_await renew(used, true) != used;
+      if (!(has_others || may_pass(response)) || runtime.now() > *deadline) co_return response;
       ++runtime.metrics()["backup_retries_total"];
       co_await sleep(runtime, jittered(runtime, delay));
     }

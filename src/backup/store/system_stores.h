@@ -3,6 +3,7 @@
 
 #include <stop_token>
 
+#include "backup/store/credentials.h"
 #include "backup/store/object_store.h"
 #include "runtime/blocking_calls.h"
 
@@ -20,6 +21,9 @@ class SystemStores {
   explicit SystemStores(Runtime& runtime) : runtime_(runtime) {}
 
   Runtime& runtime() const { return runtime_; }
+  // Has its buckets take their credentials from what a shell command prints.
+  void use_credentials_command(std::string command) { credentials_.emplace(*this, std::move(command)); }
+  std::optional<CredentialsCommand>& credentials() { return credentials_; }
   std::unique_ptr<ObjectStore> open(const Location& location) {
     return std::visit([this](const auto& held) { return open_store(held); }, location);
   }
@@ -44,6 +48,7 @@ class SystemStores {
   std::unique_ptr<ObjectStore> open_store(const Bucket& bucket);
 
   Runtime& runtime_;
+  std::optional<CredentialsCommand> credentials_;
   BlockingCalls calls_{runtime_, "backup", kThreadsMax, kNiceness};
 };
 
