@@ -26,7 +26,7 @@ const std::map<std::string, format::Syntax> kSyntaxes = {{"auto", format::Syntax
                                                          {"csv", format::Syntax::kCsv},
                                                          {"ndjson", format::Syntax::kNdjson},
                                                          {"json", format::Syntax::kJson},
-{"parquet", format::Syntax::kParquet}};
+                                                         {"parquet", format::Syntax::kParquet}};
 
 struct Options {
   std::string table;
@@ -214,7 +214,9 @@ class Feeder {
     bool has_begun = false;
     while (std::optional<format::Records> records = co_await stream.next()) {
       if (size && records->rows_in_input > 0)
-        read_bytes_ = read_before + static_cast<uint64_t>(Int128{*size} * (records->first_row - 1 + records->size()) / records->rows_in_input);
+        read_bytes_ =
+            read_before + static_cast<uint64_t>(Int128{*size} * (records->first_row - 1 + records->size()) /
+                                                records->rows_in_input);
       for (const format::InvalidRecord& invalid : records->invalid) {
         if (++causes_ <= kCausesMax)
           tell(stderr, "{}{}: {}\n", erase_line(), input->name(), invalid.cause.message());

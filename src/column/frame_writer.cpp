@@ -3,8 +3,8 @@
 #include <numeric>
 
 #include "column/bit_pack.h"
-#include "column/pack_bits.h"
 #include "column/decimals.h"
+#include "column/pack_bits.h"
 #include "column/prefetch.h"
 #include "column/row_frame_format.h"
 

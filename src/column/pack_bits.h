@@ -7,11 +7,14 @@
 namespace millrace {
 
 // The width in which values of that many bits are packed.
-constexpr unsigned packed_width(unsigned bits) { return bits > row_frame_format::kShiftedBitsMax ? 64 : bits; }
+constexpr unsigned packed_width(unsigned bits) {
+  return bits > row_frame_format::kShiftedBitsMax ? 64 : bits;
+}
 
 // Joins `kGroup` values before each store. A store writes a whole word, and the last may reach into padding.
 template <size_t kGroup, class U>
-[[gnu::always_inline]] inline void pack_groups(const U* values, size_t count, U base, unsigned width, char* to) {
+[[gnu::always_inline]] inline void pack_groups(const U* values, size_t count, U base, unsigned width,
+                                               char* to) {
   uint64_t word = 0;
   unsigned bits = 0;
 #pragma clang loop vectorize(disable) unroll(disable)
@@ -30,7 +33,8 @@ template <size_t kGroup, class U>
 
 // Appends each value less `base`, in a packed_width(). It reads on to a multiple of eight values.
 template <class U>
-[[gnu::always_inline]] inline void pack_bits(const U* values, size_t count, U base, unsigned width, Buffer& out) {
+[[gnu::always_inline]] inline void pack_bits(const U* values, size_t count, U base, unsigned width,
+                                             Buffer& out) {
   using row_frame_format::kShiftedBitsMax;
   if (width == 0) return;
   char* const to = out.extend(row_frame_format::bytes_for(count, width));

@@ -24,7 +24,7 @@ struct CopyOptions {
   std::string null_text = "\\N";
   // COPY FROM only.
   std::string table;
-  ColumnRules rules;          // By place among the fields. They have defaults only for Parquet.
+  ColumnRules rules;  // By place among the fields. They have defaults only for Parquet.
   // Parquet's fields go by name. If the statement lists columns, it picks those, and otherwise the others go
   // into the open column.
   bool picks_fields = false;

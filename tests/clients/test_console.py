@@ -9,6 +9,7 @@ from selenium.webdriver.common.keys import Keys
 from harness.browser import MARKUP, Page, open_browser
 from harness.cluster import Cluster, Node, eventually
 from harness.meters import Meters, StrictMeters, at, reading
+from harness.parquet import MEDIA_TYPE
 
 
 @pytest.fixture
@@ -43,6 +44,21 @@ def test_results_feeds_and_sql_are_shown_as_text(cluster: Cluster, page: Page) -
     assert page.browser.find_elements("tag name", "img") == []
     assert page.browser.get_log("browser") == []
     page.run_sql("SELECT 1 / 0")
+    page.shows("#outcome", "division by zero")
+
+
+def test_rows_are_downloaded_as_parquet(node: Node, page: Page, tmp_path: Path) -> None:
+    page.browser.get(node.url)
+    page.browser.execute_cdp_cmd("Browser.setDownloadBehavior",
+                                 {"behavior": "allow", "downloadPath": str(tmp_path)})
+    query = "SELECT * FROM generate_series(1, 5000)"
+    page.search(query, "#sql")
+    page.press("#download")
+    page.shows("#outcome", "Downloaded")
+    file, expected = tmp_path / "rows.parquet", node.http("/v1/sql", query, {"Accept": MEDIA_TYPE}).body
+    eventually(lambda: file.exists() and file.read_bytes() == expected)
+    page.search("SELECT 1 / 0", "#sql")
+    page.press("#download")
     page.shows("#outcome", "division by zero")
 
 

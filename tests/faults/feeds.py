@@ -169,7 +169,8 @@ class ParquetFeed(UntidyFeed):
         """Writing the file is no part of the request's time."""
         self.file = b""
         if parquet.IS_AVAILABLE and not self.run.is_upgrading and self.random.random() < 0.5:
-            self.file = parquet.peers("by_pyarrow", self.TYPES, list(map(tuple, records)), row_group_size=50)
+            rows = [(*record,) for record in records]
+            self.file = parquet.peers("by_pyarrow", self.TYPES, rows, row_group_size=50)
         return super().send(records, seconds, via)
 
     def body_of(self, records: list[Record]) -> tuple[str | bytes, str]:

@@ -90,9 +90,9 @@ class Reader(Actor):
         if self.run.is_upgrading or not parquet.IS_AVAILABLE:
             return
         start, site, (since, until) = time.time(), self.random.randrange(SITES), self.period(1500)
-        statement = selection("site", site, since, until)
+        statement, seconds = selection("site", site, since, until), self.random.choice([1, 15])
         try:
-            file = self.run.client.export(self.node, statement, parquet.MEDIA_TYPE, self.random.choice([1, 15]))
+            file = self.run.client.export(self.node, statement, parquet.MEDIA_TYPE, seconds)
         except Failed as error:
             return self.note_refusal(start, self.node, statement, error)
         end, (_, rows) = time.time(), parquet.peers("read_by_pyarrow", file)

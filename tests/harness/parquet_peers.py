@@ -49,6 +49,13 @@ def by_duckdb(types: dict[str, str], rows: list[tuple[Any, ...]], options: str =
         return file.read()
 
 
+def write_both(query: str, csv: str, parquet: str, row_group_rows: int) -> None:
+    """Saves the rows of a query of DuckDB's under these paths."""
+    with connect() as connection:
+        connection.execute(f"COPY ({query}) TO '{csv}'")
+        pyarrow.parquet.write_table(connection.sql(query).to_arrow_table(), parquet, row_group_rows)
+
+
 def rows_of(table: Any) -> list[tuple[Any, ...]]:
     def plain(value: Any) -> Any:
         return value.astimezone(timezone.utc) if isinstance(value, datetime) and value.tzinfo else value

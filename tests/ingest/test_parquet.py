@@ -32,13 +32,15 @@ COLUMNS: dict[str, tuple[str, str, Callable[[random.Random], object]]] = {
     "big": ("bigint", "int64()", lambda r: r.randrange(-2**63, 2**63) >> r.choice([0, 3, 5, 40])),
     "kw": ("numeric(9,3)", "decimal128(9, 3)", lambda r: Decimal(r.randrange(1 - 10**9, 10**9)) / 1000),
     "kwh": ("numeric(18,2)", "decimal128(18, 2)", lambda r: Decimal(r.randrange(1 - 10**18, 10**18)) / 100),
-    "vast": ("numeric(38,10)", "decimal128(38, 10)", lambda r: Decimal(f"{r.randrange(-10**37, 10**37)}e-10")),
+    "vast": ("numeric(38,10)", "decimal128(38, 10)",
+             lambda r: Decimal(f"{r.randrange(-10**37, 10**37)}e-10")),
     "single": ("real", "float32()", lambda r: r.randrange(-1000, 1000) / 8),
     "twice": ("float8", "float64()", lambda r: r.choice([r.random(), float("inf"), -1e300])),
     "kind": ("text", "string()", lambda r: r.choice(["", "ok", "größer", "a,b\n"])),
     "note": ("text", "string()", lambda r: f"note {r.random()}"),
     "day": ("date", "date32()", lambda r: date(1970, 1, 1) + timedelta(r.randrange(-50_000, 50_000))),
-    "seen": ("timestamptz", INSTANT, lambda r: NOON + timedelta(microseconds=r.randrange(-4 * 10**15, 10**15))),
+    "seen": ("timestamptz", INSTANT,
+             lambda r: NOON + timedelta(microseconds=r.randrange(-4 * 10**15, 10**15))),
 }
 TYPES = {"id": "int64()", "ts": INSTANT} | {name: arrow for name, (_, arrow, _) in COLUMNS.items()}
 
@@ -46,7 +48,8 @@ TYPES = {"id": "int64()", "ts": INSTANT} | {name: arrow for name, (_, arrow, _) 
 def draw(count: int) -> list[tuple[Any, ...]]:
     r = random.Random(1)
     return [(number, NOON + timedelta(seconds=number),
-             *(None if r.random() < 0.1 or 500 < number < 900 else make(r) for _, _, make in COLUMNS.values()))
+             *(None if r.random() < 0.1 or 500 < number < 900 else make(r)
+               for _, _, make in COLUMNS.values()))
             for number in range(count)]
 
 
@@ -77,9 +80,9 @@ def export(node: Node, query: str) -> bytes:
 def test_every_writer_encoding_and_compression_gives_the_same_records(shared_cluster: Cluster) -> None:
     node, rows = shared_cluster[0], draw(3000)
     create(node, "written")
-    small = {"data_page_size": 2000, "write_batch_size": 100, "row_group_size": 1100}
+    small: dict[str, Any] = {"data_page_size": 2000, "write_batch_size": 100, "row_group_size": 1100}
     integers, strings = ["id", "ts", "small", "whole", "big", "day"], ["kind", "note", "vast"]
-    ways: list[tuple[str, dict[str, object]]] = [
+    ways: list[tuple[str, dict[str, Any]]] = [
         *(("by_pyarrow", {"compression": codec, "data_page_version": version, **small})
           for codec in ["none", "snappy", "gzip", "brotli", "lz4", "zstd"] for version in ["1.0", "2.0"]),
         ("by_pyarrow", {"dictionary_pagesize_limit": 3000, "write_page_checksum": True, **small}),
@@ -107,7 +110,8 @@ def test_types_that_tables_lack_and_fields_that_are_no_columns(shared_cluster: C
         "Meter": ("uint32()", 2**32 - 1), "ts": ("timestamp('ns', 'Asia/Tokyo')", 1_770_033_600_000_001_600),
         "kw": ("float32()", 1.1), "note": ("dictionary(int8(), string())", "x"),
         "huge": ("uint64()", 2**64 - 1), "half": ("float16()", -0.5), "tiny": ("int8()", -128),
-        "long": ("decimal256(50, 5)", Decimal(f"-{10**44}.00005")), "clock": ("time32('ms')", time(1, 2, 3, 4000)),
+        "long": ("decimal256(50, 5)", Decimal(f"-{10**44}.00005")),
+        "clock": ("time32('ms')", time(1, 2, 3, 4000)),
         "local": ("timestamp('ms')", datetime(2026, 1, 2, 3)), "serial": ("uuid()", UUID(int=255).bytes),
         "json": ("json_()", '{"a": [1]}'), "bytes": ("binary(2)", b"ok"), "nothing": ("null()", None)}
     data = peers("by_pyarrow", {name: kind for name, (kind, _) in fields.items()},
@@ -219,6 +223,7 @@ def test_what_is_refused(shared_cluster: Cluster) -> None:
             (f"CREATE PUBLICATION p FOR TABLE {meters.table} WITH (connector = 'parquet')", "0A000"),
             (f"CREATE PUBLICATION p FOR TABLE {meters.view} WITH (connector = 'parquet')", "0A000")]:
         assert meters.node.http("/v1/sql", statement).json()["error"]["code"] == code, statement
-    failed = meters.node.http("/v1/sql", "SELECT 1 / (g - 5) FROM generate_series(1, 9) g", {"Accept": MEDIA_TYPE})
+    failed = meters.node.http("/v1/sql", "SELECT 1 / (g - 5) FROM generate_series(1, 9) g",
+                              {"Accept": MEDIA_TYPE})
     assert (failed.status, failed.json()["error"]["code"]) == (400, "22012")
     assert "not Parquet" in post(meters.node, meters.table, b"meter,ts\n")["error"]["message"]

@@ -10,6 +10,7 @@ from harness.changing_broker import ChangingBroker
 from harness.cluster import PROGRAM, Cluster, eventually
 from harness.erasure import previous_release
 from harness.meters import at
+from harness.parquet import MEDIA_TYPE
 from harness.postgres import ask
 from harness.programs import PREVIOUS
 from harness.topics import ChangingTopic
@@ -82,7 +83,17 @@ def test_each_new_feature_is_refused_until_the_upgrade_is_finalized(make_cluster
         cluster.await_health()
         with node.connect() as session:
             assert [ask(session, statement).error for statement in statements] == ["0A000"] * len(statements)
+    export = "COPY (SELECT 1 AS id, timestamptz '2026-01-01Z' AS ts) TO STDOUT (FORMAT parquet)"
+    file = cluster.directory / "t.parquet"
+    file.write_bytes(b"PAR1\x15")
+    for reply in (node.http("/v1/sql", export), node.http("/v1/tables/t/records", file.read_bytes()),
+                  node.http("/v1/sql", "SELECT 1", {"Accept": MEDIA_TYPE})):
+        assert reply.json()["error"]["code"] == "0A000"
+    assert "--finalize" in cluster.run("feed", "t", file, check=False).stderr
     cluster.run("upgrade", "--finalize", "--yes")
+    eventually(lambda: node.http("/v1/sql", export).status == 200)
+    file.write_bytes(node.http("/v1/sql", export).body)
+    eventually(lambda: "1 saved" in cluster.run("feed", "t", file, check=False).stdout)
     with node.connect() as session:
         eventually(lambda: not ask(session, statements[0]).error)
         assert "0A000" not in [ask(session, statement).error for statement in statements]

@@ -8,17 +8,18 @@ namespace millrace::format {
 namespace {
 
 // The seeds' fields have these names, with each of Parquet's types. The open column takes the others.
-const Schema kSchema = {{"a", {TypeId::kBigint}},        {"b", {TypeId::kText}},
-                        {"c", {TypeId::kNumeric, 9, 3}}, {"d", {TypeId::kTimestamp}},
-                        {"e", {TypeId::kDouble}},        {"f", {TypeId::kBoolean}},
-                        {"g", {TypeId::kUuid}},          {"h", {TypeId::kDate}},
-                        {"i", {TypeId::kNumeric, 30, 2}}, {"j", {TypeId::kSmallint}},
-                        {"k", {TypeId::kReal}},          {"x", {TypeId::kJsonb}}};
+const Schema kSchema = {
+    {"a", {TypeId::kBigint}},    {"b", {TypeId::kText}},   {"c", {TypeId::kNumeric, 9, 3}},
+    {"d", {TypeId::kTimestamp}}, {"e", {TypeId::kDouble}}, {"f", {TypeId::kBoolean}},
+    {"g", {TypeId::kUuid}},      {"h", {TypeId::kDate}},   {"i", {TypeId::kNumeric, 30, 2}},
+    {"j", {TypeId::kSmallint}},  {"k", {TypeId::kReal}},   {"x", {TypeId::kJsonb}}};
 
 class MemorySpool final : public SpoolFile {
  public:
   uint64_t append(std::string_view more) override { return bytes_.append(more).size() - more.size(); }
-  Bytes read(uint64_t offset, size_t size) const override { return Bytes::copy_of(bytes_.substr(offset, size)); }
+  Bytes read(uint64_t offset, size_t size) const override {
+    return Bytes::copy_of(bytes_.substr(offset, size));
+  }
 
  private:
   std::string bytes_;

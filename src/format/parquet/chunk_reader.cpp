@@ -5,7 +5,8 @@
 
 namespace millrace::format::parquet {
 
-ChunkReader::ChunkReader(const InputFile& file, ThriftReader& headers, const FileField& field, ChunkPlace place)
+ChunkReader::ChunkReader(const InputFile& file, ThriftReader& headers, const FileField& field,
+                         ChunkPlace place)
     : file_(file), headers_(headers), field_(field), place_(place) {
   size_t dictionary_bytes = 0;
   uint64_t rows = 0;
@@ -122,9 +123,11 @@ Column ChunkReader::read(size_t rows_max, size_t bytes_max) {
                           });
     if (wanted > 0) {
       if (!decoder_)
-        decoder_ = make_decoder(encoding_, field_.physical, values_.view(), dictionary_ ? &*dictionary_ : nullptr);
+        decoder_ =
+            make_decoder(encoding_, field_.physical, values_.view(), dictionary_ ? &*dictionary_ : nullptr);
       // The rows end just before the first value that found no room.
-      for (size_t lacking = wanted - decoder_->read(wanted, values); lacking > 0;) lacking -= 1 - nulls_[--rows];
+      for (size_t lacking = wanted - decoder_->read(wanted, values); lacking > 0;)
+        lacking -= 1 - nulls_[--rows];
     }
     std::copy_n(nulls_.data(), rows, nulls.extend<uint8_t>(rows));
     nulls_.erase(nulls_.begin(), nulls_.begin() + static_cast<ptrdiff_t>(rows));

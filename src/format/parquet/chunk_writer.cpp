@@ -121,13 +121,12 @@ class ChunkWriter {
     return {first, present_};
   }
 
-  void set_bounds(std::string least, std::string greatest) {
+  // They are not marked as exact, or DuckDB 1.5 would answer min() with the first eight bytes of a text.
+  void set_bounds(const std::string& least, const std::string& greatest) {
     if (std::max(least.size(), greatest.size()) > kBoundBytesMax) return;
     meta::Statistics& statistics = chunk_.statistics;
     statistics.__set_min_value(least);
     statistics.__set_max_value(greatest);
-    statistics.__set_is_min_value_exact(true);
-    statistics.__set_is_max_value_exact(true);
   }
 
   // Ends the page that page_ holds.
@@ -149,7 +148,8 @@ class ChunkWriter {
 
   // Returns how many of the rows have a value.
   size_t put_levels(size_t first, size_t rows) {
-    const std::string_view nulls = column_.nulls.view().substr(present_ == rows_ ? 0 : first, present_ == rows_ ? 0 : rows);
+    const std::string_view nulls =
+        column_.nulls.view().substr(present_ == rows_ ? 0 : first, present_ == rows_ ? 0 : rows);
     const size_t present = rows - std::ranges::count(nulls, 1);
     page_.put(uint32_t{0});
     if (present == 0 || present == rows) {
@@ -234,7 +234,9 @@ class ChunkWriter {
   // Decimals and UUIDs are big-endian, and both are ordered as their slots are.
   void write_long_values() {
     const Uint128 flipped = column_.type.id == TypeId::kUuid ? Uint128{1} << 127 : 0;
-    const auto stored = [flipped](Int128 value) { return std::byteswap(static_cast<Uint128>(value) ^ flipped); };
+    const auto stored = [flipped](Int128 value) {
+      return std::byteswap(static_cast<Uint128>(value) ^ flipped);
+    };
     const std::span<const Int128> values = present_slots<Int128>();
     if (!values.empty()) {
       const auto [low, high] = std::ranges::minmax(values);

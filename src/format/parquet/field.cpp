@@ -166,7 +166,8 @@ double value_of_half(const char* at) {
 }
 
 Int128 uuid_of(const char* at) {
-  const Uint128 bits = Uint128{std::byteswap(load<uint64_t>(at))} << 64 | std::byteswap(load<uint64_t>(at + 8));
+  const Uint128 bits =
+      Uint128{std::byteswap(load<uint64_t>(at))} << 64 | std::byteswap(load<uint64_t>(at + 8));
   return static_cast<Int128>(bits ^ Uint128{1} << 127);
 }
 
@@ -180,7 +181,8 @@ Int128 interval_of(const char* at) {
 std::string_view shortened(std::string_view number, size_t size) {
   require(!number.empty(), "a decimal has no bytes");
   for (; number.size() > size; number.remove_prefix(1))
-    require(number[0] == (static_cast<int8_t>(number[1]) < 0 ? '\xFF' : '\0'), "a decimal has too many digits");
+    require(number[0] == (static_cast<int8_t>(number[1]) < 0 ? '\xFF' : '\0'),
+            "a decimal has too many digits");
   return number;
 }
 
@@ -190,7 +192,8 @@ Bytes decimals_of(const StoredValues& values) {
   Buffer slots;
   Slot* const to = slots.extend<Slot>(values.size());
   for (size_t i = 0, count = values.size(); i < count; ++i) {
-    const std::string_view number = shortened(values.width == 0 ? strings.string(i) : values[i], sizeof(Slot));
+    const std::string_view number =
+        shortened(values.width == 0 ? strings.string(i) : values[i], sizeof(Slot));
     // Both kinds are padded, so a whole slot can be loaded, and what follows the number be shifted out.
     const auto word = static_cast<Slot>(std::byteswap(load<std::make_unsigned_t<Slot>>(number.data())));
     to[i] = word >> 8 * (sizeof(Slot) - number.size());
@@ -249,8 +252,8 @@ Bytes slots_of(const FileField& field, const StoredValues& values) {
     case Physical::kInt64:
       if (field.meaning == Meaning::kUnsigned) return widened<uint64_t, Int128>(values);
       if (field.meaning != Meaning::kTimestamp || field.scale == kMicros) return values.fixed.share();
-      return slots_of<8>(values,
-                         [scale = field.scale](const char* at) { return micros_of(load<int64_t>(at), scale); });
+      return slots_of<8>(
+          values, [scale = field.scale](const char* at) { return micros_of(load<int64_t>(at), scale); });
     case Physical::kInt96:
       return slots_of<12>(values, [](const char* at) { return micros_of_int96(at); });
     case Physical::kFloat:
@@ -261,7 +264,8 @@ Bytes slots_of(const FileField& field, const StoredValues& values) {
       if (field.meaning == Meaning::kHalfFloat) return slots_of<2>(values, value_of_half);
       if (field.type.id == TypeId::kUuid) return slots_of<16>(values, uuid_of);
       if (field.type.id == TypeId::kInterval) return slots_of<12>(values, interval_of);
-      return field.type.layout() == Layout::kInt64 ? decimals_of<int64_t>(values) : decimals_of<Int128>(values);
+      return field.type.layout() == Layout::kInt64 ? decimals_of<int64_t>(values)
+                                                   : decimals_of<Int128>(values);
   }
 }
 
@@ -291,13 +295,12 @@ FileField field_of(const meta::SchemaElement& element) {
 Column to_column(const FileField& field, const StoredValues& values, Bytes nulls) {
   if (values.size() == 0) return Column::all_null(field.type, nulls.size());
   const Layout layout = field.type.layout();
-  Column column = layout == Layout::kString ? strings_of(field, values)
-                                            : Column{.values = slots_of(field, values)};
+  Column column =
+      layout == Layout::kString ? strings_of(field, values) : Column{.values = slots_of(field, values)};
   column.type = field.type;
   if (nulls.size() <= values.size()) return column;
-  column.values = with_slot_type(layout, [&]<class Slot>(Slot) {
-    return spread(column.values.as<Slot>().data(), nulls.view());
-  });
+  column.values = with_slot_type(
+      layout, [&]<class Slot>(Slot) { return spread(column.values.as<Slot>().data(), nulls.view()); });
   column.nulls = std::move(nulls);
   return column;
 }

@@ -92,7 +92,8 @@ class FileReader::Impl {
   auto naming(const Source& source, Action action) const try {
     return action();
   } catch (const Error& error) {
-    if (!error.is(kBadFile) && !error.is(sqlstate::kUnsupported) && !error.is(sqlstate::kLimitExceeded)) throw;
+    if (!error.is(kBadFile) && !error.is(sqlstate::kUnsupported) && !error.is(sqlstate::kLimitExceeded))
+      throw;
     throw Error(error.code(), "field \"{}\", from row {} on: {}", printable(source.field->name, 100),
                 rows_given_ + 1, error.message());
   }
@@ -122,11 +123,12 @@ class FileReader::Impl {
     source.chunk = std::make_unique<ChunkReader>(file_, headers_, *source.field, place);
     const size_t needed = source.chunk->held_bytes() + source.chunk->passing_bytes();
     if (needed <= limits_.field_bytes) return;
-    throw Error(sqlstate::kLimitExceeded,
-                "its Parquet pages claim {} MiB of memory, and at most {} MiB are allowed here; write smaller "
-                "pages or row groups{}",
-                1 + (needed >> 20), limits_.field_bytes >> 20,
-                needed <= ReadLimits().field_bytes ? ", or use `millrace feed` on a machine with more memory" : "");
+    throw Error(
+        sqlstate::kLimitExceeded,
+        "its Parquet pages claim {} MiB of memory, and at most {} MiB are allowed here; write smaller "
+        "pages or row groups{}",
+        1 + (needed >> 20), limits_.field_bytes >> 20,
+        needed <= ReadLimits().field_bytes ? ", or use `millrace feed` on a machine with more memory" : "");
   }
 
   // The largest field stays in memory, since it would need as much to be spooled. So do the smallest, as far
@@ -158,8 +160,8 @@ class FileReader::Impl {
     if (!spool_) spool_ = make_file_();
     for (size_t done = 0; done < 8 * bytes_max && !to_spool_.empty();) {
       Source& source = *to_spool_.back();
-      const size_t rows = std::clamp(piece_bytes() / source.field->type.width(), std::min<size_t>(rows_max, 16),
-                                     kPieceRowsMax);
+      const size_t rows = std::clamp(piece_bytes() / source.field->type.width(),
+                                     std::min<size_t>(rows_max, 16), kPieceRowsMax);
       const bool is_first = source.chunk->rows_left() == rows_left_;
       const Column piece = naming(source, [&] { return source.chunk->read(rows, piece_bytes()); });
       const Bytes encoded = to_bytes(piece);
@@ -189,7 +191,8 @@ class FileReader::Impl {
   // Reads until the field has that many rows ready, or more than that many bytes of strings.
   void fill(Source& source, size_t rows, size_t bytes_max) {
     while (source.ready.size() < rows && source.ready_string_bytes <= bytes_max) {
-      const Column more = source.chunk ? source.chunk->read(rows - source.ready.size(), bytes_max) : unspool(source);
+      const Column more =
+          source.chunk ? source.chunk->read(rows - source.ready.size(), bytes_max) : unspool(source);
       const size_t bytes = string_bytes_of(more);
       source.string_bytes_per_row = static_cast<double>(bytes) / static_cast<double>(more.size());
       source.ready_string_bytes += bytes;

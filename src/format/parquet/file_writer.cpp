@@ -16,7 +16,8 @@ void check_names(const Schema& schema) {
   std::set<std::string_view> names;
   for (const Field& field : schema) {
     if (names.insert(field.name).second) continue;
-    throw Error("42701", "a Parquet file cannot have two columns named \"{}\"; rename one with AS", field.name);
+    throw Error("42701", "a Parquet file cannot have two columns named \"{}\"; rename one with AS",
+                field.name);
   }
 }
 
@@ -37,7 +38,9 @@ class FileWriter::Impl {
     return rows * schema_.size() > kFewCells || (notes_ && row_group_count_ > 1);
   }
 
-  size_t memory_bytes() const { return 2 * (gathered_bytes_ + added_.memory_bytes() + group_.memory_bytes()); }
+  size_t memory_bytes() const {
+    return 2 * (gathered_bytes_ + added_.memory_bytes() + group_.memory_bytes());
+  }
 
   std::optional<Bytes> next() {
     if (added_.rows > 0) {
@@ -86,7 +89,8 @@ class FileWriter::Impl {
     end_footer();
     out.append(thrift_.take());
     const uint64_t length = offset_ + out.size() - *footer_at_;
-    if (length > INT32_MAX) throw Error(sqlstate::kLimitExceeded, "the rows are too many for one Parquet file");
+    if (length > INT32_MAX)
+      throw Error(sqlstate::kLimitExceeded, "the rows are too many for one Parquet file");
     out.put(static_cast<uint32_t>(length));
     out.append(kMagic);
     is_complete_ = true;

@@ -13,13 +13,15 @@ constexpr size_t kNameBytesMax = size_t{4} << 20;  // Of all fields together.
 
 // Returns the footer's length.
 uint32_t check_trailer(const InputFile& file) {
-  const Bytes trailer =
-      file.size() < kMagic.size() + kTrailerBytes ? Bytes() : file.read(file.size() - kTrailerBytes, kTrailerBytes);
+  const Bytes trailer = file.size() < kMagic.size() + kTrailerBytes
+                            ? Bytes()
+                            : file.read(file.size() - kTrailerBytes, kTrailerBytes);
   if (trailer.view().ends_with(kEncryptedMagic)) refuse_encryption();
   if (!trailer.view().ends_with(kMagic)) {
-    throw Error(kBadFile,
-                "the Parquet file is cut short, or still being written: its {} bytes do not end with a footer",
-                file.size());
+    throw Error(
+        kBadFile,
+        "the Parquet file is cut short, or still being written: its {} bytes do not end with a footer",
+        file.size());
   }
   uint32_t length = 0;
   std::memcpy(&length, trailer.data(), sizeof length);
@@ -68,7 +70,8 @@ uint32_t Footer::read_list_size(TType type) {
   uint32_t size = 0;
   TType of{};
   if (type == TType::T_LIST) in_.read_by_hand([&](TProtocol& in) { in.readListBegin(of, size); });
-  require(type == TType::T_LIST && (size == 0 || of == TType::T_STRUCT), "the footer has no list where one belongs");
+  require(type == TType::T_LIST && (size == 0 || of == TType::T_STRUCT),
+          "the footer has no list where one belongs");
   require(size <= end_ - in_.offset(), "a list in the footer is longer than the footer");
   return size;
 }
@@ -96,7 +99,8 @@ void Footer::read_schema(uint32_t elements) {
       name_bytes += element.name.size();
     }
     if (name_bytes > kNameBytesMax)
-      throw Error(sqlstate::kLimitExceeded, "the names in the Parquet file have over {} MiB", kNameBytesMax >> 20);
+      throw Error(sqlstate::kLimitExceeded, "the names in the Parquet file have over {} MiB",
+                  kNameBytesMax >> 20);
     nested_left += element.num_children;
     chunks_ += is_leaf ? 1 : 0;
   }

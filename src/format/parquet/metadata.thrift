@@ -88,8 +88,6 @@ struct Statistics {
   3: optional i64 null_count
   5: optional binary max_value
   6: optional binary min_value
-  7: optional bool is_max_value_exact
-  8: optional bool is_min_value_exact
 }
 
 struct ColumnMetaData {

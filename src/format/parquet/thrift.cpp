@@ -5,6 +5,9 @@ namespace millrace::format::parquet {
 using apache::thrift::protocol::TCompactProtocolT;
 using apache::thrift::transport::TVirtualTransport;
 
+// Thrift multiplies the size of a map by up to 16, in an int.
+constexpr int32_t kSkippedItemsMax = INT32_MAX / 16;
+
 // NOLINTBEGIN(bugprone-derived-method-shadowing-base-method): that is how Thrift avoids virtual calls.
 class ThriftReader::Source final : public TVirtualTransport<Source> {
  public:
@@ -68,7 +71,7 @@ ThriftReader::ThriftReader(const InputFile& file, size_t piece_bytes, std::strin
     : what_(what),
       source_(std::make_shared<Source>(file, piece_bytes)),
       items_(std::make_unique<TCompactProtocolT<Source>>(source_, kItemBytesMax, kFieldsMax)),
-      by_hand_(std::make_unique<TCompactProtocolT<Source>>(source_, kItemBytesMax, 0)) {}
+      by_hand_(std::make_unique<TCompactProtocolT<Source>>(source_, kItemBytesMax, kSkippedItemsMax)) {}
 
 void ThriftReader::seek(uint64_t offset, uint64_t end) { source_->seek(offset, end); }
 

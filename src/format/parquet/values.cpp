@@ -171,8 +171,8 @@ class ByteStreams final : public ValueDecoder {
   size_t read(size_t count, StoredValues& out) override {
     const size_t all = bytes_.size() / out.width;
     require(bytes_.size() % out.width == 0 && taken_ + count <= all, "a page ends before its last value");
-    const auto join = [=, from = bytes_.data() + taken_, to = out.fixed.extend(count * out.width)](
-                          auto width) {
+    const auto join = [=, from = bytes_.data() + taken_,
+                       to = out.fixed.extend(count * out.width)](auto width) {
       for (size_t i = 0; i < count; ++i) {
         for (size_t byte = 0; byte < width; ++byte) to[i * width + byte] = from[byte * all + i];
       }
@@ -208,8 +208,8 @@ Dictionary::Dictionary(Bytes page, size_t entries, size_t width) : page_(std::mo
 size_t Dictionary::look_up(std::span<const uint32_t> numbers, StoredValues& out) {
   require(frame_of(numbers).high < entries_, "a value is not in its dictionary");
   if (out.width == 0) return look_up_strings(numbers, out);
-  const auto gather = [numbers, from = page_.data(), to = out.fixed.extend(numbers.size() * out.width)](
-                          auto width) {
+  const auto gather = [numbers, from = page_.data(),
+                       to = out.fixed.extend(numbers.size() * out.width)](auto width) {
     for (size_t i = 0; i < numbers.size(); ++i) std::memcpy(to + i * width, from + numbers[i] * width, width);
   };
   if (out.width == 4) {

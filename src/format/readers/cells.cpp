@@ -196,7 +196,8 @@ std::optional<Cells::Lack> Cells::first_lack(std::span<const FieldUse> fields) c
   }
   for (size_t column = 0; column < width_; ++column) {
     const auto& [name, type, not_null] = options_.schema[column];
-    const bool is_needed = options_.picks_fields || (not_null && !rule_of(options_.rules, column).default_value);
+    const bool is_needed =
+        options_.picks_fields || (not_null && !rule_of(options_.rules, column).default_value);
     if (!is_needed || has(&FieldUse::column, column) || std::ranges::count(sourced, column) > 0) continue;
     const std::string_view condition =
         type.id == TypeId::kTimestamp ? "for each field that has its date or time" : "if it has another name";

@@ -216,7 +216,8 @@ class Cells {
   bool lacks_zone(size_t column) const { return options_.lacks_zone && column == options_.event_time; }
   void parse(std::string_view cell, size_t row, size_t column);
   std::string_view raw_of(size_t row) const {
-    return typed_ != nullptr ? typed_->describe(typed_->first_row + converted_rows_ + row) : origins_[row].raw;
+    return typed_ != nullptr ? typed_->describe(typed_->first_row + converted_rows_ + row)
+                             : origins_[row].raw;
   }
   uint64_t series_of(size_t row) const;
   bool may_hide_records(size_t row, const Fault& fault) const;

@@ -14,7 +14,8 @@ class NewFields {
   void note_input() { has_asked_ = false; }
 
   void note_undeclared(std::string_view name) {
-    if (!options_.may_gain_columns || options_.syntax == Syntax::kCsv || options_.syntax == Syntax::kParquet) return;
+    if (!options_.may_gain_columns || options_.syntax == Syntax::kCsv || options_.syntax == Syntax::kParquet)
+      return;
     const bool is_usual =
         options_.open_column && (met_.size() >= kNamesMax || !met_.insert(absl::HashOf(name)).second);
     if (!is_usual && !std::exchange(has_asked_, true)) is_waiting_ = true;

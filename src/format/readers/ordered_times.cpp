@@ -15,8 +15,9 @@ void OrderedTimes::note_side(ClockChange change, int64_t micros, absl::FunctionR
 }
 
 // A local time that is one of two has been parsed as the later.
-std::optional<Doubt> OrderedTimes::observe(uint64_t row, absl::FunctionRef<std::string_view()> line, std::string_view text,
-                                           int64_t micros, absl::FunctionRef<uint64_t()> series) {
+std::optional<Doubt> OrderedTimes::observe(uint64_t row, absl::FunctionRef<std::string_view()> line,
+                                           std::string_view text, int64_t micros,
+                                           absl::FunctionRef<uint64_t()> series) {
   const std::optional<ClockChange>& near = changes_.near(micros);
   if (near && near->back_by > 0) note_side(*near, micros, series);
   if (near && near->back_by > 0 && (!open_ || open_->change.at != near->at) &&

@@ -29,11 +29,11 @@ class OrderedTimes {
   OrderedTimes(const Options& values, const Conventions& conventions)
       : values_(values), conventions_(conventions) {}
 
-  // Takes each row in turn, also one that is invalid for another cause. `line` gives the whole row, `text` its
-  // event time, which was parsed as `micros`, and `series` gives a hash. Returns a doubt, to be completed and
-  // added, if the time is one of two.
-  std::optional<Doubt> observe(uint64_t row, absl::FunctionRef<std::string_view()> line, std::string_view text, int64_t micros,
-                               absl::FunctionRef<uint64_t()> series);
+  // Takes each row in turn, also one that is invalid for another cause. `line` gives the whole row, `text`
+  // its event time, which was parsed as `micros`, and `series` gives a hash. Returns a doubt, to be completed
+  // and added, if the time is one of two.
+  std::optional<Doubt> observe(uint64_t row, absl::FunctionRef<std::string_view()> line,
+                               std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series);
   void add_doubt(Doubt doubt);
   std::vector<Doubt> take_doubts() { return std::exchange(doubts_, {}); }
   // Ends the stretch, as the end of the input does.

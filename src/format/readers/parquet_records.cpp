@@ -44,7 +44,8 @@ void ParquetRecords::open_kept() {
 }
 
 void ParquetRecords::open(parquet::InputFile file) {
-  file_.emplace(std::move(file), parquet::ReadLimits::within(options_.memory_bytes), options_.make_spool_file);
+  file_.emplace(std::move(file), parquet::ReadLimits::within(options_.memory_bytes),
+                options_.make_spool_file);
   match_fields();
 }
 
@@ -57,9 +58,9 @@ void ParquetRecords::match_fields() {
     use.ignored |= use.is_undeclared() && options_.picks_fields;
     if (use.ignored) continue;
     selected.push_back(uses.size() - 1);
-    const bool is_observed =
-        cells_.ordered_times() != nullptr && use.column &&
-        (options_.schema[*use.column].type.id == TypeId::kTimestamp || std::ranges::count(options_.key, *use.column) > 0);
+    const bool is_observed = cells_.ordered_times() != nullptr && use.column &&
+                             (options_.schema[*use.column].type.id == TypeId::kTimestamp ||
+                              std::ranges::count(options_.key, *use.column) > 0);
     inputs_.push_back({use, field.name, ValueWriter(field.type, Style::kJson), is_observed});
   }
   check_fields(uses);
@@ -206,7 +207,8 @@ void ParquetRecords::add_field(size_t index, size_t row, std::span<std::string_v
     }
   } else if (input.part) {
     cells_.add_part(*input.part, is_null ? std::string_view() : cells_.keep(text_of(index, row)));
-  } else if (!is_null && (options_.conventions.null_words.empty() || !cells_.is_null_word(text_of(index, row)))) {
+  } else if (!is_null &&
+             (options_.conventions.null_words.empty() || !cells_.is_null_word(text_of(index, row)))) {
     try {
       // Only what is one JSON value may go among the others.
       if (values.type.id == TypeId::kJsonb) {

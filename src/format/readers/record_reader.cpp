@@ -95,7 +95,9 @@ class RecordReader::Impl {
   bool holds_records() const { return parquet_ || awaits_checksum() || (held_ && !held_->empty()); }
   bool awaits_checksum() const { return input_.holds_input(); }
   size_t unfinished_bytes() const { return starved_ && !parquet_ ? rest().size() : 0; }
-  size_t window_bytes() const { return input_.window_bytes() + cells_.remembered_bytes() + (parquet_ ? parquet_->memory_bytes() : 0); }
+  size_t window_bytes() const {
+    return input_.window_bytes() + cells_.remembered_bytes() + (parquet_ ? parquet_->memory_bytes() : 0);
+  }
 
   bool has_much_to_do() const {
     return !starved_ || holds_records() || input_.is_compressed() ||

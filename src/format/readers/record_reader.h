@@ -65,10 +65,10 @@ struct ReadOptions {
   bool picks_fields = false;
   // Called when the input turns out to be Parquet. It may throw.
   std::function<void()> admit_parquet;
-  size_t memory_bytes = SIZE_MAX;        // Of the process, which sets the limits for Parquet.
-  ReadAgain read_again;           // If the input allows it.
+  size_t memory_bytes = SIZE_MAX;       // Of the process, which sets the limits for Parquet.
+  ReadAgain read_again;                 // If the input allows it.
   std::optional<uint64_t> input_bytes;  // With that too, a Parquet file is read where it is.
-  MakeSpoolFile make_spool_file;  // For input that has to wait. Without it, that stays in memory.
+  MakeSpoolFile make_spool_file;        // For input that has to wait. Without it, that stays in memory.
 };
 
 struct InvalidRecord {
@@ -99,8 +99,8 @@ struct Records {
   bool from_csv = false;  // Or from Parquet, whose strings are read alike.
   // Whether some of them could be read differently in a part of the input.
   bool rest_on_others = false;
-  bool need_no_zone = false;  // So far, every timestamp of the input has said where it is.
-  size_t generation = 0;      // How often the reader had been given new columns.
+  bool need_no_zone = false;   // So far, every timestamp of the input has said where it is.
+  size_t generation = 0;       // How often the reader had been given new columns.
   uint64_t rows_in_input = 0;  // If that is known beforehand.
 
   size_t size() const { return batch.rows + invalid.size(); }

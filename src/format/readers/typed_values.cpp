@@ -36,17 +36,18 @@ TypedValues convert_each(const Column& from, Type to, Convert convert) {
   Buffer nulls;
   char* const is_null = nulls.extend(rows);
   from.nulls.empty() ? std::memset(is_null, 0, rows) : std::memcpy(is_null, from.nulls.data(), rows);
-  const bool leaves_some = vectorized([=, in = from.as<From>().data(), out = values.extend<To>(rows)]() mutable {
-    char any_left = 0;
-    for (size_t row = 0; row < rows; ++row) {
-      To slot{};
-      const char is_left = convert(in[row], slot) ? 0 : 1;
-      any_left |= is_left & ~is_null[row];
-      is_null[row] |= is_left;
-      out[row] = is_null[row] != 0 ? To{} : slot;
-    }
-    return any_left != 0;
-  });
+  const bool leaves_some =
+      vectorized([=, in = from.as<From>().data(), out = values.extend<To>(rows)]() mutable {
+        char any_left = 0;
+        for (size_t row = 0; row < rows; ++row) {
+          To slot{};
+          const char is_left = convert(in[row], slot) ? 0 : 1;
+          any_left |= is_left & ~is_null[row];
+          is_null[row] |= is_left;
+          out[row] = is_null[row] != 0 ? To{} : slot;
+        }
+        return any_left != 0;
+      });
   return {{to, values.share(), leaves_some ? nulls.share() : from.nulls}, leaves_some};
 }
 
@@ -63,7 +64,8 @@ TypedValues within(const Column& from, Type to, T low, T high) {
     return outside == 0;
   });
   if (all_fit) return unchanged(from, to);
-  return convert_each<T, T>(from, to, [=](T value, T& slot) { return slot = value, value >= low && value <= high; });
+  return convert_each<T, T>(from, to,
+                            [=](T value, T& slot) { return slot = value, value >= low && value <= high; });
 }
 
 template <class Visit>
@@ -104,14 +106,16 @@ template <class To>
 std::optional<TypedValues> exact_of_floats(const Column& from, Type to) {
   if (to.scale > 18) return std::nullopt;
   const bool is_real = from.type.id == TypeId::kReal;
-  const auto greatest = static_cast<double>(std::min<Int128>(greatest_of(to), is_real ? kExactInFloat : kExactInDouble));
+  const auto greatest =
+      static_cast<double>(std::min<Int128>(greatest_of(to), is_real ? kExactInFloat : kExactInDouble));
   const auto factor = static_cast<double>(power_of_ten(to.scale));
   const double error = is_integer(to) ? 0 : is_real ? 6e-8 : 4e-16;
   const double slack = is_integer(to) ? 0 : 0.4999;
   return convert_each<double, To>(from, to, [=](double value, To& slot) {
     const double scaled = value * factor;
     const double whole = std::nearbyint(scaled);
-    const bool fits = std::abs(scaled - whole) + error * std::abs(scaled) <= slack && std::abs(whole) <= greatest;
+    const bool fits =
+        std::abs(scaled - whole) + error * std::abs(scaled) <= slack && std::abs(whole) <= greatest;
     slot = static_cast<To>(static_cast<int64_t>(fits ? whole : 0));
     return fits;
   });
@@ -140,7 +144,8 @@ std::optional<TypedValues> numbers(const Column& from, Type to) {
   }
   if (!are_floats) {
     return with_exact_slot(from.type, [&]<class From>(From) {
-      return to.id == TypeId::kReal ? floats_of_exact<From, float>(from, to) : floats_of_exact<From, double>(from, to);
+      return to.id == TypeId::kReal ? floats_of_exact<From, float>(from, to)
+                                    : floats_of_exact<From, double>(from, to);
     });
   }
   if (to.id == TypeId::kDouble || from.type.id == TypeId::kReal) return unchanged(from, to);
@@ -155,7 +160,9 @@ std::optional<TypedValues> numbers(const Column& from, Type to) {
 // Numbers far from today may be in another unit than was said, which their text shows.
 template <class From>
 TypedValues times_of_numbers(const Column& from, Type to, EpochUnit unit) {
-  const int64_t factor = unit == EpochUnit::kSeconds ? kMicrosPerSecond : unit == EpochUnit::kMillis ? 1000 : 1;
+  const int64_t factor = unit == EpochUnit::kSeconds  ? kMicrosPerSecond
+                         : unit == EpochUnit::kMillis ? 1000
+                                                      : 1;
   const int64_t low = micros_at_year(1981) / factor;
   const int64_t high = micros_at_year(2100) / factor;
   return convert_each<From, int64_t>(from, to, [=](int64_t value, int64_t& slot) {
@@ -197,7 +204,8 @@ class SteadyOffsets {
     Stretch stretch{kFirst, kLast, zone_.At(instant).offset * kMicrosPerSecond};
     for (const bool is_next : {false, true}) {
       absl::TimeZone::CivilTransition change;
-      if (!(is_next ? zone_.NextTransition(instant, &change) : zone_.PrevTransition(instant + absl::Seconds(1), &change)))
+      if (!(is_next ? zone_.NextTransition(instant, &change)
+                    : zone_.PrevTransition(instant + absl::Seconds(1), &change)))
         continue;
       const int64_t begin = micros_of(std::min(change.from, change.to)) - kMicrosPerHour;
       const int64_t end = micros_of(std::max(change.from, change.to)) + kMicrosPerHour;

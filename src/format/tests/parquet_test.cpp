@@ -21,7 +21,9 @@ using enum TypeId;
 class MemorySpool final : public SpoolFile {
  public:
   uint64_t append(std::string_view more) override { return bytes_.append(more).size() - more.size(); }
-  Bytes read(uint64_t offset, size_t size) const override { return Bytes::copy_of(bytes_.substr(offset, size)); }
+  Bytes read(uint64_t offset, size_t size) const override {
+    return Bytes::copy_of(bytes_.substr(offset, size));
+  }
 
  private:
   std::string bytes_;
@@ -46,7 +48,8 @@ std::string file_of(const Schema& schema, const Batch& rows, size_t group_rows =
 }
 
 InputFile input_of(std::string_view file) {
-  return {file.size(), [file](uint64_t offset, size_t size) { return Bytes::copy_of(file.substr(offset, size)); }};
+  return {file.size(),
+          [file](uint64_t offset, size_t size) { return Bytes::copy_of(file.substr(offset, size)); }};
 }
 
 std::string csv_of(const Schema& schema, const Batch& rows) {
@@ -120,7 +123,8 @@ TEST(Parquet, EveryTypeComesBackWhateverTheSizesOfGroupsBatchesAndMemory) {
     }
     const std::string file = file_of(schema, rows, round % 2 == 0 ? SIZE_MAX : 20 + random() % 500);
     const ReadLimits limits{.other_fields_bytes = size_t{1} << random() % 20};
-    ASSERT_TRUE(read_all(file, limits, 1 + random() % 3000, 100 + random() % 50'000).csv == csv_of(schema, rows))
+    ASSERT_TRUE(read_all(file, limits, 1 + random() % 3000, 100 + random() % 50'000).csv ==
+                csv_of(schema, rows))
         << round;
   }
 }
@@ -165,14 +169,18 @@ TEST(Parquet, AnExportHasNoStringOfRowsThatWereLeftOut) {
 
 // The same values are loaded from Parquet and from their texts, into a column of each type.
 TEST(Parquet, AValueMeansWhatItsTextMeans) {
-  const std::vector<std::string> integers = {"0", "-7", "32768", "-32768", "999999", "1000000", "16777217", "1770033600", "-2147483648"};
-  const std::vector<std::string> fractions = {"0", "1.1", "-2.5", "0.0005", "-1.0005", "2.675", "8191.999", "101", "999999.9"};
+  const std::vector<std::string> integers = {"0",       "-7",       "32768",      "-32768",     "999999",
+                                             "1000000", "16777217", "1770033600", "-2147483648"};
+  const std::vector<std::string> fractions = {"0",     "1.1",      "-2.5", "0.0005",  "-1.0005",
+                                              "2.675", "8191.999", "101",  "999999.9"};
   std::vector<std::string> times;
   for (const char* day : {"1850-03-01", "2026-03-29", "2026-07-01", "2026-10-25", "2250-07-01"}) {
     for (const char* clock : {"00:30", "01:59:59.999999", "02:00", "02:30", "03:00", "03:00:01", "04:30"})
       times.push_back(fmt::format("{} {}", day, clock));
   }
-  const std::vector<Type> exact = {{kSmallint}, {kInteger}, {kBigint}, {kNumeric, 9, 3}, {kNumeric, 3, 0}, {kNumeric, 30, 2}, {kNumeric}, {kText}, {kJsonb}};
+  const std::vector<Type> exact = {{kSmallint},      {kInteger},       {kBigint},
+                                   {kNumeric, 9, 3}, {kNumeric, 3, 0}, {kNumeric, 30, 2},
+                                   {kNumeric},       {kText},          {kJsonb}};
   const std::vector<Type> floats = {{kReal}, {kDouble}};
   const std::vector<Type> numerics = {exact.begin() + 3, exact.end()};
   struct Case {
@@ -191,7 +199,9 @@ TEST(Parquet, AValueMeansWhatItsTextMeans) {
       {{kNumeric, 12, 4}, fractions, floats},
       {{kDouble}, fractions, exact},
       {{kReal}, fractions, exact},
-      {{kDouble}, {"NaN", "Infinity", "1e300", "1e-300", "0.1"}, {{kReal}, {kDouble}, {kNumeric, 9, 3}, {kBigint}}},
+      {{kDouble},
+       {"NaN", "Infinity", "1e300", "1e-300", "0.1"},
+       {{kReal}, {kDouble}, {kNumeric, 9, 3}, {kBigint}}},
       {{kLocalTimestamp}, times, {{kTimestamp}, {kLocalTimestamp}, {kDate}}},
       {{kTimestamp}, times, {{kTimestamp}, {kDate}}},
       {{kDate}, {"2026-03-29"}, {{kTimestamp}, {kDate}, {kText}}},
@@ -200,7 +210,9 @@ TEST(Parquet, AValueMeansWhatItsTextMeans) {
   for (const auto& [from, texts, targets] : cases) {
     const Schema fields = {{"k", {kInteger}}, {"v", from}};
     const Column values = column_of(from, texts);
-    const Batch rows{{column_of({kInteger}, std::vector<std::string>(values.size(), "1")).slice(0, values.size()), values}, values.size()};
+    const Batch rows{
+        {column_of({kInteger}, std::vector<std::string>(values.size(), "1")).slice(0, values.size()), values},
+        values.size()};
     for (const Type to : targets) {
       for (const bool is_strict : {false, true}) {
         ReadOptions options{.schema = {{"k", {kInteger}}, {"v", to, is_strict}},
@@ -219,7 +231,8 @@ TEST(Parquet, AValueMeansWhatItsTextMeans) {
 TEST(Parquet, FieldsMustFitTheTable) {
   const Schema fields = {{"Meter ID", {kBigint}}, {"day", {kDate}}, {"clock", {kText}}};
   const std::string file = file_of(
-      fields, {{column_of({kBigint}, {"7"}), column_of({kDate}, {"2026-02-02"}), column_of({kText}, {"09:00Z"})}, 2});
+      fields,
+      {{column_of({kBigint}, {"7"}), column_of({kDate}, {"2026-02-02"}), column_of({kText}, {"09:00Z"})}, 2});
   ReadOptions options{.schema = {{"meter_id", {kBigint}}, {"ts", {kTimestamp}, true}, {"unit", {kText}}},
                       .conventions = {.spelling = Conventions::Spelling::kFlag},
                       .keep_invalid = true,
@@ -246,7 +259,8 @@ TEST(Parquet, DamageGivesAnErrorAndNoWrongValueOfAPage) {
   const ReadOptions options{.syntax = Syntax::kParquet, .schema = schema};
   for (size_t size = kMagic.size(); size < file.size(); ++size)
     ASSERT_THAT(load(options, file.substr(0, size)), HasSubstr("cut short"));
-  const size_t footer_at = file.size() - 8 - static_cast<uint8_t>(file[file.size() - 8]) - 256 * static_cast<uint8_t>(file[file.size() - 7]);
+  const size_t footer_at = file.size() - 8 - static_cast<uint8_t>(file[file.size() - 8]) -
+                           256 * static_cast<uint8_t>(file[file.size() - 7]);
   for (size_t at = kMagic.size(); at < file.size(); ++at) {
     for (const int bit : {0, 3, 7}) {
       std::string broken = file;
@@ -264,7 +278,8 @@ TEST(Parquet, AbsurdClaimsAreRefusedBeforeMemoryIsTaken) {
     return fmt::format("PAR1{}{}PAR1", footer, std::string_view(reinterpret_cast<const char*>(&length), 4));
   };
   EXPECT_THAT(load(options, with_footer("\x15", INT32_MAX)), HasSubstr("its footer claims 2147483647 bytes"));
-  EXPECT_THAT(load(options, with_footer("\x15\x02\x19\xFC\xFF\xFF\xFF\x07", 8)), HasSubstr("longer than the footer"));
+  EXPECT_THAT(load(options, with_footer("\x15\x02\x19\xFC\xFF\xFF\xFF\x07", 8)),
+              HasSubstr("longer than the footer"));
   EXPECT_THAT(load(options, with_footer("\x15\x02\x58\xFF\xFF\xFF\xFF\x07", 8)), HasSubstr("cannot be read"));
   EXPECT_THAT(load(options, with_footer(std::string(1000, '\x1C'), 1000)), HasSubstr("cannot be read"));
   EXPECT_THAT(load(options, "PARE\x15.......PARE"), HasSubstr("encrypted"));

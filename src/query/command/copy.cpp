@@ -164,7 +164,8 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
 void match_by_name(const Binder& binder, const Target& target, CopyOptions& options) {
   if (target.stream) options.open_column = target.stream->options.open_column;
   for (uint32_t column = 0; const Expr& absent : target.defaults(binder.environment, {})) {
-    if (Column value = expr::repeat(absent); !value.is_null(0)) options.rules[column].default_value = std::move(value);
+    if (Column value = expr::repeat(absent); !value.is_null(0))
+      options.rules[column].default_value = std::move(value);
     ++column;
   }
 }

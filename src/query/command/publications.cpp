@@ -82,6 +82,9 @@ Task<> put_publication(SessionState& session, const Environment& environment, Pu
 Task<std::string> create_publication(SessionState& session, Binder& binder,
                                      const PgQuery__CreatePublicationStmt& create) {
   binder.environment.require(Right::kAdmin);
+  for (const Option& option : options_of(MILLRACE_LIST(create, options)))
+    refuse_if(option.name == "connector" && option.value == "parquet",
+              "a publication with connector = 'parquet'");
   const catalog::Views::Ptr view = published_view(*binder.environment.catalog, create);
   window::published_keys(*view);
   co_await put_publication(session, binder.environment, {.name = create.pubname, .view = view->id},

@@ -334,7 +334,8 @@ Task<> post_records(const Call& call, std::string table_name) {
     co_return co_await respond_with(
         call.connection,
         Error(sqlstate::kUnsupported,
-              "send application/x-ndjson, application/json, text/csv or {}, plain or with gzip or zstd", format::parquet::kMediaType),
+              "send application/x-ndjson, application/json, text/csv or {}, plain or with gzip or zstd",
+              format::parquet::kMediaType),
         {.status = 415});
   }
 

@@ -58,7 +58,8 @@ bool prefers_parquet(const Request& request) {
     const std::string_view text(range);
     const size_t weight = text.find("q=");
     weights[std::string(format::trim(text.substr(0, text.find(';'))))] =
-        weight == std::string_view::npos ? 1 : std::strtod(std::string(text.substr(weight + 2)).c_str(), nullptr);
+        weight == std::string_view::npos ? 1
+                                         : std::strtod(std::string(text.substr(weight + 2)).c_str(), nullptr);
   }
   const double weight = weights[std::string(format::parquet::kMediaType)];
   return weight > 0 && weight >= weights["application/json"];
@@ -109,9 +110,9 @@ class SqlCall {
     if (!execution)
       execution = co_await start_last(co_await parse_sql(call_.services.runtime, std::move(sql), charge_));
     const Execution::Kind kind = execution->kind();
-    const bool is_parquet =
-        (wants_parquet && kind != Execution::Kind::kCommand) ||
-        (kind == Execution::Kind::kCopyOut && execution->copy_options().format == query::CopyOptions::Format::kParquet);
+    const bool is_parquet = (wants_parquet && kind != Execution::Kind::kCommand) ||
+                            (kind == Execution::Kind::kCopyOut &&
+                             execution->copy_options().format == query::CopyOptions::Format::kParquet);
     co_await (is_parquet ? write_parquet(*execution) : write_result(*execution));
   }
 
@@ -177,7 +178,8 @@ class SqlCall {
     }
     co_await commit();
     std::string warnings;
-    for (const Error& warning : session_.take_warnings()) warnings += (warnings.empty() ? "[" : ",") + to_json(warning);
+    for (const Error& warning : session_.take_warnings())
+      warnings += (warnings.empty() ? "[" : ",") + to_json(warning);
     if (!warnings.empty()) notes["millrace.warnings"] = warnings + "]";
     co_await file.finish(std::move(notes));
   }

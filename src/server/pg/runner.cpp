@@ -99,7 +99,8 @@ Task<> Runner::send_rows(Portal& portal, size_t rows_max) {
 }
 
 Task<> Runner::send_parquet(Execution& copy) {
-  ParquetExport file(runtime_, queries_, session_, copy.columns(), std::bind_front(&Runner::send_copy_data, this));
+  ParquetExport file(runtime_, queries_, session_, copy.columns(),
+                     std::bind_front(&Runner::send_copy_data, this));
   write_copy_response(wire_.out(), 'H', copy);
   while (std::optional<Batch> batch = co_await guarded(copy.next())) co_await file.write(std::move(*batch));
   co_await file.finish();
