@@ -5,6 +5,7 @@
 #include "base/stoppable.h"
 #include "partition/host/hosted_table.h"
 #include "window/definition/marks.h"
+#include "window/definition/milestone.h"
 #include "window/definition/variants.h"
 #include "window/merging/removals.h"
 #include "window/source/survey.h"
@@ -184,8 +185,10 @@ Task<> ShardLeader::follow_clock() {
 
 void ShardLeader::note_seal() {
   const Instant now = context_.runtime.now();
-  if (recent_seals_.empty() || recent_seals_.back().second != marks().seal())
+  if (recent_seals_.empty() || recent_seals_.back().second != marks().seal()) {
     recent_seals_.emplace_back(now, marks().seal());
+    log_milestone("watermark", marks().seal());
+  }
   while (recent_seals_.size() > 1 && now - recent_seals_[1].first >= kLateAfter) recent_seals_.pop_front();
 }
 
@@ -354,6 +357,7 @@ void ShardLeader::refuse_excess(const PullPlanner::Round& round, Pulled& pulled)
 
 Task<> ShardLeader::run_round(PullPlanner::Round round) {
   Result<Pulled> pulled = co_await pull_for(round);
+  const Instant pulled_at = context_.runtime.now();
   for (size_t i = 0; pulled && i < pulled->sets.size(); ++i) {
     if (const auto set = sets_.find(round.pull.sets[i].set->id); set != sets_.end())
       set->second->processor_time += pulled->sets[i].processor_time;
@@ -372,6 +376,9 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
                             : refresh(std::move(set), std::move(edit), round, is_idle));
   }
   co_await when_all(context_.runtime, std::move(tasks));
+  if (const std::optional<Timestamp> through = is_seal ? end_of(round.pull.sets) : std::nullopt) {
+    log_milestone("merged", *through, context_.runtime.now() - pulled_at);
+  }
   merger_.end(round, moment());
   wake();
 }
@@ -456,9 +463,6 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   if (panes.keys.rows > kShardGroupsMax ||
       (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4))
     listener_.on_short_of_memory();
-  if (kind == Edit::Kind::kSeal) foretell_size(set, sealed_through);
-  // The merger before may have gone before it could plan by what it had found.
-  if (kind == Edit::Kind::kStart) foretell_size(set, set.holding.sealed.begin);
   if (set.charge.is_excessive() && !panes.list.empty()) shed(set, kind);
 }
 
@@ -483,23 +487,6 @@ void ShardLeader::note_start(Set& set) {
                set.set->name(), names_of_views({&set.set->id, 1}));
   ++context_.runtime.metrics()["window_pane_sets_suspended_total"];
   listener_.on_short_of_memory();
-  listener_.on_too_long(set.set->id);
-}
-
-// Early, so that its views can move to their new sets while it still serves them.
-void ShardLeader::foretell_size(Set& set, Timestamp newly_sealed_from) const {
-  const auto [shortest, longest] = std::ranges::minmax(set.set->def.windows, {}, &WindowSpec::size);
-  if (set.is_too_long || shortest.size == longest.size) return;
-  size_t bytes = 0;
-  std::optional<TimeRange> time;
-  for (const SharedPane& pane : set.holding.panes->within({newly_sealed_from, set.holding.sealed.end})) {
-    bytes += pane->memory_bytes;
-    widen(time, set.set->between_edges(pane->range.begin));
-  }
-  // A set may have half of the room, and this is a quarter of that.
-  set.is_too_long = time && static_cast<size_t>(1.0 * longest.size * bytes / (time->end - time->begin)) >
-                                context_.memory->room_bytes() / 8;
-  if (set.is_too_long) listener_.on_too_long(set.set->id);
 }
 
 void ShardLeader::shed(Set& set, Edit::Kind kind) {
