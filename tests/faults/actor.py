@@ -35,6 +35,7 @@ class Run:
     feed_command: Sequence[str] = ()                                      # `millrace feed`, and its login.
     backups: Path | None = None                                           # It needs `feed_command`.
     is_upgrading: bool = False                                            # Until the upgrade is finalized.
+    parquet_peers: Callable[..., Any] | None = None                       # See harness/parquet.py.
     began: int = field(default_factory=now_ms)
     load_over: threading.Event = field(default_factory=threading.Event)   # Feeds and readers stop.
     given_up: threading.Event = field(default_factory=threading.Event)    # So do those who insist.

@@ -14,6 +14,7 @@ from typing import Any
 
 EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 MILLISECOND = timedelta(milliseconds=1)
+PARQUET = "application/vnd.apache.parquet"
 
 
 def time_text(milliseconds: int) -> str:
@@ -70,8 +71,8 @@ class Client:
         rows: list[list[Any]] = succeeded(*self.post(node, "/v1/sql", statement, seconds))["rows"]
         return rows
 
-    def export(self, node: int, statement: str, media_type: str, seconds: float) -> bytes:
-        with self._request(node, "/v1/sql", statement, seconds, accept=media_type) as reply:
+    def export(self, node: int, statement: str, seconds: float) -> bytes:
+        with self._request(node, "/v1/sql", statement, seconds, accept=PARQUET) as reply:
             if reply.status != 200:
                 raise Failed(reply.status, json.loads(reply.read())["error"])
             return reply.read()

@@ -8,10 +8,8 @@ from collections import deque
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from harness import parquet
-
 from .actor import Actor, Run, now_ms
-from .client import Failed, time_text
+from .client import PARQUET, Failed, time_text
 from .history import ALLOWED_LATENESS_MS, FEED_TIMEOUT_S, KILLED, LATENESS_MS, MAX_AHEAD_MS, Record, Write
 from .schema import METERS, SITES, VALUES
 
@@ -168,13 +166,13 @@ class ParquetFeed(UntidyFeed):
     def send(self, records: list[Record], seconds: float, via: str = "http") -> list[Record]:
         """Writing the file is no part of the request's time."""
         self.file = b""
-        if parquet.IS_AVAILABLE and not self.run.is_upgrading and self.random.random() < 0.5:
+        if self.run.parquet_peers and not self.run.is_upgrading and self.random.random() < 0.5:
             rows = [(*record,) for record in records]
-            self.file = parquet.peers("by_pyarrow", self.TYPES, rows, row_group_size=50)
+            self.file = self.run.parquet_peers("by_pyarrow", self.TYPES, rows, row_group_size=50)
         return super().send(records, seconds, via)
 
     def body_of(self, records: list[Record]) -> tuple[str | bytes, str]:
-        return (self.file, parquet.MEDIA_TYPE) if self.file else super().body_of(records)
+        return (self.file, PARQUET) if self.file else super().body_of(records)
 
 
 class DenseFeed(UntidyFeed):

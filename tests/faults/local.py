@@ -7,6 +7,7 @@ from contextlib import closing, contextmanager
 from dataclasses import replace
 from pathlib import Path
 
+from harness import parquet
 from harness.cluster import PROGRAM, Cluster
 
 from .actor import Run
@@ -23,6 +24,7 @@ from .summaries import Historian
 from .upgrades import UPGRADE_KINDS, Upgrader
 from .victims import FOUNDERS, Victims
 
+PARQUET_PEERS = parquet.peers if parquet.IS_AVAILABLE else None
 HISTORY, FAULTS = "history.jsonl", "faults.jsonl"
 
 
@@ -61,7 +63,7 @@ def fault_run(directory: Path, size: int, seed: int, seconds: float, rate: int =
     """Returns the files of the history."""
     with breakable_cluster(directory, size, seed, kinds, moves, lose_power) as nemesis:
         run = Run(nemesis.victims.client, Recorder(directory / HISTORY), seed, rate,
-                  feed_command(nemesis.victims.cluster), directory / "backups")
+                  feed_command(nemesis.victims.cluster), directory / "backups", parquet_peers=PARQUET_PEERS)
         clients = Clients(run, Publisher(run, "publisher"))
         nemesis.run(seconds)
         clients.finish(lambda: restore_elsewhere(clients.clerk, directory.resolve() / "spare"))
@@ -79,7 +81,8 @@ def upgrade_run(directory: Path, size: int, seed: int, seconds: float, rate: int
         (directory / "password").write_text(PASSWORD)
         login = ["--user", "boss", "--password-file", str(directory / "password")]
         run = Run(victims.client, Recorder(directory / HISTORY), seed, rate,
-                  [*feed_command(victims.cluster), *login], directory / "backups", is_upgrading=True)
+                  [*feed_command(victims.cluster), *login], directory / "backups", is_upgrading=True,
+                  parquet_peers=PARQUET_PEERS)
         historian, warden = run.patiently(lambda: (Historian(run, "historian"), Warden(run, "warden")))
         clients = Clients(run, Publisher(run, "publisher"), historian, warden)
         nemesis.run(seconds)

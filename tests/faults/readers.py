@@ -7,8 +7,6 @@ from abc import ABC, abstractmethod
 from itertools import groupby
 from typing import Any
 
-from harness import parquet
-
 from .actor import Actor, Run, now_ms
 from .client import Failed, succeeded, time_of, time_text
 from .history import Count, Progress, Record, Subscription, TableRead, View, ViewRead, Window, with_changes
@@ -87,15 +85,15 @@ class Reader(Actor):
                                         whole=not reply["warnings"]))
 
     def export(self) -> None:
-        if self.run.is_upgrading or not parquet.IS_AVAILABLE:
+        if self.run.is_upgrading or not self.run.parquet_peers:
             return
         start, site, (since, until) = time.time(), self.random.randrange(SITES), self.period(1500)
         statement, seconds = selection("site", site, since, until), self.random.choice([1, 15])
         try:
-            file = self.run.client.export(self.node, statement, parquet.MEDIA_TYPE, seconds)
+            file = self.run.client.export(self.node, statement, seconds)
         except Failed as error:
             return self.note_refusal(start, self.node, statement, error)
-        end, (_, rows) = time.time(), parquet.peers("read_by_pyarrow", file)
+        end, (_, rows) = time.time(), self.run.parquet_peers("read_by_pyarrow", file)
         self.run.recorder.add(TableRead(start, end, self.node, since, until, "site", site,
                                         [record_of([row[0], row[1].isoformat(), *row[2:]]) for row in rows]))
 
