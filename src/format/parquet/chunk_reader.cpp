@@ -14,12 +14,17 @@ ChunkReader::ChunkReader(const InputFile& file, ThriftReader& headers, const Fil
     if (offset == place.end) damaged(fmt::format("a row group claims {} rows, and has {}", place.rows, rows));
     const bool is_first = offset == place.begin;
     const Page page = read_header(offset);
+    if (first_pages_.size() < first_pages_.capacity()) {
+      first_pages_.push_back(page);
+      next_page_ = offset;
+    }
     const size_t bytes = page.header.uncompressed_page_size;
     const size_t stored_bytes = page.header.compressed_page_size;
     passing_bytes_ = std::max(passing_bytes_, stored_bytes);
     if (page.type == PageType::kDictionary) {
       require(is_first, "a dictionary is not its column chunk's first page");
       require(page.values <= bytes, "a dictionary ends before its last value");
+      may_repeat_ = false;  // Its writer gives up the dictionary only for values that seldom do.
       dictionary_bytes = Dictionary::memory_bytes(bytes, page.values, field.width);
     } else {
       held_bytes_ = std::max(held_bytes_, bytes);
@@ -56,7 +61,9 @@ ChunkReader::Page ChunkReader::read_header(uint64_t& offset) {
 void ChunkReader::begin_page() {
   decoder_.reset();
   levels_ = values_ = {};
-  const auto [header, type, offset, values] = read_header(next_page_);
+  const auto [header, type, offset, values] =
+      first_pages_.empty() ? read_header(next_page_) : first_pages_.front();
+  if (!first_pages_.empty()) first_pages_.erase(first_pages_.begin());
   if (values == 0) return;
   const size_t size = header.uncompressed_page_size;
   require(header.compressed_page_size > 0, "a page has values, and no bytes");
@@ -107,10 +114,11 @@ void ChunkReader::read_nulls() {
 }
 
 Column ChunkReader::read(size_t rows_max, size_t bytes_max) {
+  constexpr size_t kSampleValues = 1000;
   rows_max = std::min<uint64_t>(rows_max, rows_left_);
   if (field_.width > sizeof(Int128)) rows_max = std::min(rows_max, 1 + bytes_max / field_.width);
-  StoredValues values(field_.width, bytes_max);
-  field_.width == 0 ? values.strings.reserve(rows_max) : values.fixed.reserve(rows_max * field_.width);
+  StoredValues values(field_.width, bytes_max, may_repeat_);
+  values.reserve(rows_max, chars_before_ + chars_before_ / 8);
   if (dictionary_) dictionary_->forget_codes();
   Buffer nulls;
   nulls.reserve(rows_max);
@@ -134,6 +142,9 @@ Column ChunkReader::read(size_t rows_max, size_t bytes_max) {
     page_rows_left_ -= rows;
   }
   rows_left_ -= nulls.size();
+  const Strings strings = values.strings();
+  chars_before_ = strings.chars.size();
+  may_repeat_ &= values.size() < kSampleValues || 10 * strings.size() < 9 * values.size();
   return to_column(field_, values, nulls.share());
 }
 

@@ -1,6 +1,8 @@
 // Reads the values of one field in one row group, a page at a time.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "format/parquet/footer.h"
 #include "format/parquet/integers.h"
 #include "format/parquet/values.h"
@@ -41,8 +43,12 @@ class ChunkReader {
   size_t held_bytes_ = 0;
   size_t passing_bytes_ = 0;
   uint64_t rows_left_ = place_.rows;
-  uint64_t next_page_ = place_.begin;
+  // Small chunks have no more, and would spend much of their time on parsing these again.
+  boost::container::static_vector<Page, 2> first_pages_;
+  uint64_t next_page_ = place_.begin;  // After those.
   std::optional<Dictionary> dictionary_;
+  bool may_repeat_ = true;   // See StoredValues.
+  size_t chars_before_ = 0;  // Of the last read().
 
   // Of the current page.
   size_t page_rows_left_ = 0;

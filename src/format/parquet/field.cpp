@@ -117,7 +117,7 @@ Bytes slots_of(const StoredValues& values, Make make) {
   Buffer slots;
   const size_t count = values.size();
   auto* const to = slots.extend<std::invoke_result_t<Make, const char*>>(count);
-  vectorized([=, from = values.fixed.data()] {
+  vectorized([=, from = values.slots().data()] {
     for (size_t i = 0; i < count; ++i) to[i] = make(from + i * kWidth);
   });
   return slots.share();
@@ -186,18 +186,27 @@ std::string_view shortened(std::string_view number, size_t size) {
   return number;
 }
 
+// Calls `visit` with the bytes of each.
+template <class Visit>
+void for_each_value(const StoredValues& values, Visit visit) {
+  const Strings strings = values.strings();
+  const size_t width = values.width();
+  const char* const slots = values.slots().data();
+  for (size_t i = 0, count = values.size(); i < count; ++i)
+    visit(width == 0 ? strings[load<uint32_t>(slots + i * sizeof(uint32_t))]
+                     : std::string_view(slots + i * width, width));
+}
+
 template <class Slot>
 Bytes decimals_of(const StoredValues& values) {
-  const Column strings = values.strings.borrow();
   Buffer slots;
-  Slot* const to = slots.extend<Slot>(values.size());
-  for (size_t i = 0, count = values.size(); i < count; ++i) {
-    const std::string_view number =
-        shortened(values.width == 0 ? strings.string(i) : values[i], sizeof(Slot));
+  Slot* to = slots.extend<Slot>(values.size());
+  for_each_value(values, [&](std::string_view stored) {
+    const std::string_view number = shortened(stored, sizeof(Slot));
     // Both kinds are padded, so a whole slot can be loaded, and what follows the number be shifted out.
     const auto word = static_cast<Slot>(std::byteswap(load<std::make_unsigned_t<Slot>>(number.data())));
-    to[i] = word >> 8 * (sizeof(Slot) - number.size());
-  }
+    *to++ = word >> 8 * (sizeof(Slot) - number.size());
+  });
   return slots.share();
 }
 
@@ -230,28 +239,29 @@ void print_time_of_day(Buffer& out, std::string_view stored, int scale) {
 }
 
 Column strings_of(const FileField& field, const StoredValues& values) {
-  if (field.meaning == Meaning::kAsStored && field.width == 0) return values.strings.view();
+  if (field.meaning == Meaning::kAsStored && field.width == 0)
+    return {.values = values.slots().share(), .strings = values.strings()};
   ColumnBuilder strings(field.type);
   Buffer text;
-  for (size_t i = 0, count = values.size(); i < count; ++i) {
+  for_each_value(values, [&](std::string_view stored) {
     text.truncate(0);
-    if (field.meaning == Meaning::kDecimal) print_long_decimal(text, values[i], field.scale);
-    if (field.meaning == Meaning::kTimeOfDay) print_time_of_day(text, values[i], field.scale);
-    strings.add_string(field.meaning == Meaning::kAsStored ? values[i] : text.view());
-  }
+    if (field.meaning == Meaning::kDecimal) print_long_decimal(text, stored, field.scale);
+    if (field.meaning == Meaning::kTimeOfDay) print_time_of_day(text, stored, field.scale);
+    strings.add_string(field.meaning == Meaning::kAsStored ? stored : text.view());
+  });
   return strings.view();
 }
 
 Bytes slots_of(const FileField& field, const StoredValues& values) {
   switch (field.physical) {
     case Physical::kBoolean:
-      return values.fixed.share();
+      return values.slots().share();
     case Physical::kInt32:
       if (field.meaning == Meaning::kUnsigned) return widened<uint32_t, int64_t>(values);
-      return field.meaning == Meaning::kDecimal ? widened<int32_t, int64_t>(values) : values.fixed.share();
+      return field.meaning == Meaning::kDecimal ? widened<int32_t, int64_t>(values) : values.slots().share();
     case Physical::kInt64:
       if (field.meaning == Meaning::kUnsigned) return widened<uint64_t, Int128>(values);
-      if (field.meaning != Meaning::kTimestamp || field.scale == kMicros) return values.fixed.share();
+      if (field.meaning != Meaning::kTimestamp || field.scale == kMicros) return values.slots().share();
       return slots_of<8>(
           values, [scale = field.scale](const char* at) { return micros_of(load<int64_t>(at), scale); });
     case Physical::kInt96:

@@ -9,7 +9,7 @@ namespace millrace::format::parquet {
 namespace meta {
 class SchemaElement;
 }
-struct StoredValues;
+class StoredValues;
 
 struct FileField {
   enum class Meaning : uint8_t { kAsStored, kUnsigned, kDecimal, kTimestamp, kTimeOfDay, kHalfFloat };

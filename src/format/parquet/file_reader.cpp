@@ -55,7 +55,7 @@ class FileReader::Impl {
       : file_(std::move(file)), limits_(limits), make_file_(std::move(make_file)) {}
 
   const Footer& footer() const { return footer_; }
-  size_t memory_bytes() const { return memory_bytes_; }
+  size_t memory_bytes() const { return memory_bytes_ + footer_.memory_bytes(); }
 
   void select(std::span<const size_t> fields) {
     for (const size_t field : fields) sources_.push_back({&footer_.fields()[field]});
@@ -63,7 +63,7 @@ class FileReader::Impl {
 
   std::optional<Batch> read(size_t rows_max, size_t bytes_max) {
     if (rows_left_ == 0) {
-      if (!footer_.next_row_group()) return finish();
+      if (!footer_.next_row_group()) return std::nullopt;
       if (!begin_row_group(bytes_max)) return Batch();
     }
     if (!to_spool_.empty()) return spool(rows_max, bytes_max), Batch();
@@ -81,13 +81,6 @@ class FileReader::Impl {
   }
 
  private:
-  std::nullopt_t finish() {
-    sources_.clear();
-    spool_.reset();
-    memory_bytes_ = 0;
-    return std::nullopt;
-  }
-
   template <class Action>
   auto naming(const Source& source, Action action) const try {
     return action();

@@ -4,6 +4,7 @@ namespace millrace::format::parquet {
 namespace {
 
 constexpr size_t kPieceBytes = size_t{32} << 10;
+constexpr size_t kKeptPlacesMax = size_t{1} << 16;
 constexpr size_t kTrailerBytes = sizeof(uint32_t) + kMagic.size();
 constexpr size_t kNameBytesMax = size_t{4} << 20;  // Of all fields together.
 
@@ -54,8 +55,7 @@ Footer::Footer(const InputFile& file) : in_(file, kPieceBytes, "the footer") {
       in_.read_by_hand([&](TProtocol& in) { in.readI64(stated_rows.emplace()); });
     } else if (field == FooterField::kRowGroups && !row_groups_at) {
       row_groups_left_ = read_list_size(type);
-      row_groups_at = in_.offset();
-      check_row_groups();
+      row_groups_at = check_row_groups();
     } else {
       in_.read_by_hand([&](TProtocol& in) { in.skip(type); });
     }
@@ -107,42 +107,59 @@ void Footer::read_schema(uint32_t elements) {
   require(nested_left == 0 && top_fields == std::ssize(fields_), "the schema's fields do not add up");
 }
 
-void Footer::check_row_groups() {
+uint64_t Footer::read_row_group(std::vector<ChunkPlace>& places) {
+  const auto group = in_.read<meta::RowGroup>();
+  if (group.num_rows == 0) return 0;
+  require(group.num_rows > 0, "a row group claims an impossible number of rows");
+  require(group.columns.size() == chunks_ && chunks_ > 0, "a row group has other fields than the schema");
+  for (const meta::ColumnChunk& chunk : group.columns) {
+    if (chunk.__isset.crypto_metadata) refuse_encryption();
+    if (!chunk.file_path.empty())
+      throw Error(sqlstate::kUnsupported, "this Parquet file only lists others; load those instead");
+    require(chunk.__isset.meta_data, "a column chunk has no metadata");
+    places.push_back(place_of(chunk.meta_data));
+    places.back().rows = group.num_rows;
+  }
+  return group.num_rows;
+}
+
+// Returns where the first of them is whose places are not kept.
+uint64_t Footer::check_row_groups() {
+  uint64_t unkept_at = in_.offset();
   uint64_t bytes = 0;
+  std::vector<ChunkPlace> places;
   for (uint32_t left = row_groups_left_; left > 0; --left) {
-    const auto group = in_.read<meta::RowGroup>();
-    require(group.num_rows >= 0 && std::cmp_less_equal(group.num_rows, INT64_MAX - rows_),
-            "a row group claims an impossible number of rows");
-    rows_ += group.num_rows;
-    if (group.num_rows == 0) continue;
-    require(group.columns.size() == chunks_, "a row group has other fields than the schema");
-    for (const meta::ColumnChunk& chunk : group.columns) {
-      if (chunk.__isset.crypto_metadata) refuse_encryption();
-      if (!chunk.file_path.empty())
-        throw Error(sqlstate::kUnsupported, "this Parquet file only lists others; load those instead");
-      require(chunk.__isset.meta_data, "a column chunk has no metadata");
-      const ChunkPlace place = place_of(chunk.meta_data);
+    places.clear();
+    const uint64_t rows = read_row_group(places);
+    require(rows <= INT64_MAX - rows_, "its row groups claim an impossible number of rows");
+    rows_ += rows;
+    for (const ChunkPlace& place : places) {
       bytes += place.end - place.begin;
       require(bytes <= begin_, "its column chunks claim more bytes than it has");
     }
+    if (left < row_groups_left_ || places_.size() + places.size() > kKeptPlacesMax) continue;
+    places_.insert(places_.end(), places.begin(), places.end());
+    --row_groups_left_;
+    unkept_at = in_.offset();
   }
+  return unkept_at;
 }
 
 bool Footer::next_row_group() {
-  while (row_groups_left_ > 0) {
-    --row_groups_left_;
-    row_group_ = in_.read<meta::RowGroup>();
-    if (row_group_.num_rows > 0) return true;
+  if (places_taken_ == places_.size()) {
+    places_.clear();
+    places_taken_ = 0;
+    for (; places_.empty() && row_groups_left_ > 0; --row_groups_left_) read_row_group(places_);
+    if (places_.empty()) return false;
   }
-  return false;
+  places_taken_ += chunks_;
+  return true;
 }
 
 ChunkPlace Footer::place_of(const FileField& field) const {
-  require(field.chunk < row_group_.columns.size(), "it changed while it was read");
-  const meta::ColumnMetaData& chunk = row_group_.columns[field.chunk].meta_data;
-  require(chunk.type == std::to_underlying(field.physical), "a column chunk has another type than its field");
-  require(chunk.num_values == row_group_.num_rows, "a column chunk has other rows than its row group");
-  return place_of(chunk);
+  const ChunkPlace& place = places_[places_taken_ - chunks_ + field.chunk];
+  require(place.type == field.physical, "a column chunk has another type than its field");
+  return place;
 }
 
 ChunkPlace Footer::place_of(const meta::ColumnMetaData& chunk) const {
@@ -154,8 +171,10 @@ ChunkPlace Footer::place_of(const meta::ColumnMetaData& chunk) const {
               chunk.total_compressed_size >= 0 &&
               std::cmp_less_equal(chunk.total_compressed_size, begin_ - begin),
           "a column chunk lies outside the file");
-  return {static_cast<uint64_t>(begin), static_cast<uint64_t>(begin + chunk.total_compressed_size),
-          static_cast<uint64_t>(chunk.num_values), static_cast<Codec>(chunk.codec)};
+  return {.begin = static_cast<uint64_t>(begin),
+          .end = static_cast<uint64_t>(begin + chunk.total_compressed_size),
+          .codec = static_cast<Codec>(chunk.codec),
+          .type = static_cast<Physical>(chunk.type)};
 }
 
 }  // namespace millrace::format::parquet

@@ -1,4 +1,4 @@
-// What the end of a file says of the rest. It grows with the file, so row groups are read one at a time.
+// What the end of a file says of the rest. It grows with the file, so only a part of it is kept in memory.
 #pragma once
 
 #include "format/parquet/field.h"
@@ -12,6 +12,7 @@ struct ChunkPlace {
   uint64_t end = 0;
   uint64_t rows = 0;
   Codec codec = Codec::kNone;
+  Physical type = Physical::kBytes;
 };
 
 class Footer {
@@ -27,11 +28,14 @@ class Footer {
   bool next_row_group();
   // Of that row group.
   ChunkPlace place_of(const FileField& field) const;
+  size_t memory_bytes() const { return places_.capacity() * sizeof(ChunkPlace); }
 
  private:
   uint32_t read_list_size(TType type);
   void read_schema(uint32_t elements);
-  void check_row_groups();
+  uint64_t check_row_groups();
+  // Appends the places of its chunks, and returns its rows. One without rows has no places.
+  uint64_t read_row_group(std::vector<ChunkPlace>& places);
   ChunkPlace place_of(const meta::ColumnMetaData& chunk) const;
 
   ThriftReader in_;
@@ -40,8 +44,11 @@ class Footer {
   std::vector<FileField> fields_;
   size_t chunks_ = 0;  // Of each row group.
   uint64_t rows_ = 0;
-  uint32_t row_groups_left_ = 0;
-  meta::RowGroup row_group_;
+  // Those of the first row groups, so that most footers are parsed only once. Later, those of the current
+  // one.
+  std::vector<ChunkPlace> places_;
+  size_t places_taken_ = 0;
+  uint32_t row_groups_left_ = 0;  // After those.
 };
 
 }  // namespace millrace::format::parquet

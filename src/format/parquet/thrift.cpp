@@ -26,10 +26,17 @@ class ThriftReader::Source final : public TVirtualTransport<Source> {
 
   void allow(uint64_t bytes) { allowed_to_ = offset() + bytes; }
 
+  // Most calls are for one byte.
+  [[gnu::always_inline]] uint32_t readAll(uint8_t* to, uint32_t size) {
+    if (size > rest_.size()) return apache::thrift::transport::readAll(*this, to, size);
+    std::copy_n(rest_.data(), size, to);
+    rest_.remove_prefix(size);
+    return size;
+  }
+
   uint32_t read(uint8_t* to, uint32_t size) {
-    if (rest_.empty()) [[unlikely]]
-      refill();
-    const size_t count = size == 1 ? 1 : std::min<size_t>(size, rest_.size());
+    if (rest_.empty()) refill();
+    const size_t count = std::min<size_t>(size, rest_.size());
     std::copy_n(rest_.data(), count, to);
     rest_.remove_prefix(count);
     return count;

@@ -11,17 +11,16 @@ template <class T>
 using Integers = std::array<T, ValueDecoder::kValuesMax + Buffer::kPadding / sizeof(T)>;
 
 void add_string(std::string_view value, StoredValues& out) {
-  if (out.width > 0) {
-    require(value.size() == out.width, "a value of fixed length has another");
-    return out.fixed.append(value);
+  if (out.width() > 0) {
+    require(value.size() == out.width(), "a value of fixed length has another");
+    return out.slots().append(value);
   }
-  out.strings.add_string(value);
-  out.string_bytes += value.size();
+  out.add_code(out.code_of(value), value.size());
 }
 
 template <class To, class From>
 void add_narrowed(const From* values, size_t count, StoredValues& out) {
-  To* const to = out.fixed.extend<To>(count);
+  To* const to = out.slots().extend<To>(count);
   vectorized([=] { std::transform(values, values + count, to, [](From value) { return To(value); }); });
 }
 
@@ -51,7 +50,7 @@ class Plain final : public ValueDecoder {
   explicit Plain(std::string_view bytes) : rest_(bytes) {}
 
   size_t read(size_t count, StoredValues& out) override {
-    if (out.width > 0) return out.fixed.append(take_bytes(rest_, count * out.width)), count;
+    if (out.width() > 0) return out.slots().append(take_bytes(rest_, count * out.width())), count;
     size_t done = 0;
     for (; done < count && !out.is_full(); ++done) add_string(take_counted(rest_), out);
     return done;
@@ -119,7 +118,8 @@ class Deltas final : public ValueDecoder {
   explicit Deltas(std::string_view bytes) : deltas_(bytes) {}
 
   size_t read(size_t count, StoredValues& out) override {
-    if (out.width == sizeof(uint64_t)) return deltas_.read(out.fixed.extend<uint64_t>(count), count), count;
+    if (out.width() == sizeof(uint64_t))
+      return deltas_.read(out.slots().extend<uint64_t>(count), count), count;
     Integers<uint64_t> values;
     deltas_.read(values.data(), count);
     add_narrowed<uint32_t>(values.data(), count, out);
@@ -169,15 +169,15 @@ class ByteStreams final : public ValueDecoder {
   explicit ByteStreams(std::string_view bytes) : bytes_(bytes) {}
 
   size_t read(size_t count, StoredValues& out) override {
-    const size_t all = bytes_.size() / out.width;
-    require(bytes_.size() % out.width == 0 && taken_ + count <= all, "a page ends before its last value");
+    const size_t all = bytes_.size() / out.width();
+    require(bytes_.size() % out.width() == 0 && taken_ + count <= all, "a page ends before its last value");
     const auto join = [=, from = bytes_.data() + taken_,
-                       to = out.fixed.extend(count * out.width)](auto width) {
+                       to = out.slots().extend(count * out.width())](auto width) {
       for (size_t i = 0; i < count; ++i) {
         for (size_t byte = 0; byte < width; ++byte) to[i * width + byte] = from[byte * all + i];
       }
     };
-    vectorized([join, width = out.width] {
+    vectorized([join, width = out.width()] {
       if (width == 4) return join(std::integral_constant<size_t, 4>());
       if (width == 8) return join(std::integral_constant<size_t, 8>());
       join(width);
@@ -193,6 +193,30 @@ class ByteStreams final : public ValueDecoder {
 
 }  // namespace
 
+StoredValues::StoredValues(size_t width, size_t string_bytes_max, bool may_repeat)
+    : width_(width), string_bytes_max_(string_bytes_max) {
+  if (width == 0 && may_repeat) distinct_.emplace(Type{TypeId::kBytes});
+}
+
+void StoredValues::reserve(size_t values, size_t chars) {
+  slots_.reserve(values * slot_bytes());
+  if (width_ > 0 || distinct_) return;
+  offsets_.reserve(std::min(values + 1, 1 + chars) * sizeof(uint32_t));
+  chars_.reserve(std::max<size_t>(chars, 1));
+}
+
+Strings StoredValues::strings() const {
+  return distinct_ ? distinct_->view().strings : Strings{offsets_.share(), chars_.share()};
+}
+
+uint32_t StoredValues::code_of(std::string_view value) {
+  if (distinct_) return distinct_->code_of(value);
+  if (offsets_.empty()) offsets_.put(uint32_t{0});
+  chars_.append(value);
+  offsets_.put(static_cast<uint32_t>(chars_.size()));
+  return offsets_.size() / sizeof(uint32_t) - 2;
+}
+
 Dictionary::Dictionary(Bytes page, size_t entries, size_t width) : page_(std::move(page)), entries_(entries) {
   require(entries * (width == 0 ? sizeof(uint32_t) : width) <= page_.size(),
           "a dictionary ends before its last value");
@@ -207,37 +231,34 @@ Dictionary::Dictionary(Bytes page, size_t entries, size_t width) : page_(std::mo
 
 size_t Dictionary::look_up(std::span<const uint32_t> numbers, StoredValues& out) {
   require(frame_of(numbers).high < entries_, "a value is not in its dictionary");
-  if (out.width == 0) return look_up_strings(numbers, out);
+  if (out.width() == 0) return look_up_strings(numbers, out);
   const auto gather = [numbers, from = page_.data(),
-                       to = out.fixed.extend(numbers.size() * out.width)](auto width) {
+                       to = out.slots().extend(numbers.size() * out.width())](auto width) {
     for (size_t i = 0; i < numbers.size(); ++i) std::memcpy(to + i * width, from + numbers[i] * width, width);
   };
-  if (out.width == 4) {
+  if (out.width() == 4) {
     gather(std::integral_constant<size_t, 4>());
-  } else if (out.width == 8) {
+  } else if (out.width() == 8) {
     gather(std::integral_constant<size_t, 8>());
   } else {
-    gather(out.width);
+    gather(out.width());
   }
   return numbers.size();
 }
 
 // Only the entries that are used are copied, so a batch does not carry the whole dictionary.
 size_t Dictionary::look_up_strings(std::span<const uint32_t> numbers, StoredValues& out) {
-  Integers<uint32_t> codes;
   size_t done = 0;
   for (; done < numbers.size() && !out.is_full(); ++done) {
     const uint32_t number = numbers[done];
     const uint32_t start = starts_[number] + sizeof(uint32_t);
     const std::string_view value(page_.data() + start, starts_[number + 1] - start);
     if (codes_[number] == 0) {
-      codes_[number] = out.strings.code_of(value) + 1;
+      codes_[number] = out.code_of(value) + 1;
       used_.push_back(number);
     }
-    codes[done] = codes_[number] - 1;
-    out.string_bytes += value.size();
+    out.add_code(codes_[number] - 1, value.size());
   }
-  std::copy_n(codes.data(), done, out.strings.extend<uint32_t>(done));
   return done;
 }
 

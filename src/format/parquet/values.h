@@ -7,20 +7,37 @@
 namespace millrace::format::parquet {
 
 // Values as the file has them, but that a boolean takes a byte.
-struct StoredValues {
-  StoredValues(size_t value_width, size_t bytes_max) : width(value_width), room(bytes_max) {}
+class StoredValues {
+ public:
+  // A width of zero is for strings of any length. If they `may_repeat`, it is worth looking for that.
+  StoredValues(size_t width, size_t string_bytes_max, bool may_repeat);
 
-  size_t size() const { return width == 0 ? strings.size() : fixed.size() / width; }
-  std::string_view operator[](size_t index) const {
-    return width == 0 ? strings.borrow().string(index) : fixed.view().substr(index * width, width);
+  size_t width() const { return width_; }
+  size_t size() const { return slots_.size() / slot_bytes(); }
+  bool is_full() const { return string_bytes_ > string_bytes_max_; }
+  void reserve(size_t values, size_t chars);
+
+  // The values themselves, or else codes of strings(), as in a Column.
+  Buffer& slots() { return slots_; }
+  const Buffer& slots() const { return slots_; }
+  Strings strings() const;
+
+  uint32_t code_of(std::string_view value);
+  void add_code(uint32_t code, size_t bytes) {
+    slots_.put(code);
+    string_bytes_ += bytes;
   }
-  bool is_full() const { return string_bytes > room; }
 
-  size_t width;  // Zero for strings of any length.
-  size_t room;
-  Buffer fixed;
-  ColumnBuilder strings{{TypeId::kBytes}};
-  size_t string_bytes = 0;  // With repeats.
+ private:
+  size_t slot_bytes() const { return width_ == 0 ? sizeof(uint32_t) : width_; }
+
+  size_t width_;
+  size_t string_bytes_max_;
+  size_t string_bytes_ = 0;  // With repeats.
+  Buffer slots_;
+  std::optional<ColumnBuilder> distinct_;  // Only its dictionary, in place of the next two.
+  Buffer offsets_;
+  Buffer chars_;
 };
 
 // A column chunk's dictionary page.

@@ -96,11 +96,12 @@ void ParquetRecords::check_fields(const std::vector<FieldUse>& uses) const {
 }
 
 std::optional<Records> ParquetRecords::next(size_t text_bytes) {
+  if (!has_rows_left()) return std::nullopt;
   cells_.begin_step(text_bytes);
   std::optional<Batch> whole;
   if (next_row_ == batch_.rows) {
     std::optional<Batch> batch = file_->read(cells_.step_rows_max(), text_bytes);
-    if (!batch) return std::nullopt;
+    parquet::require(batch.has_value(), "it changed while it was read");
     if (batch->rows == 0) return Records();
     batch_ = std::move(*batch);
     next_row_ = 0;

@@ -17,6 +17,8 @@ class ParquetRecords {
   void open_kept();
   void open(parquet::InputFile file);
   bool is_open() const { return file_.has_value(); }
+  uint64_t kept_bytes() const { return kept_bytes_; }
+  bool has_rows_left() const { return rows_read_ < file_->rows(); }
 
   // As RecordReader::next(), but it gives nothing only at the end.
   std::optional<Records> next(size_t text_bytes);

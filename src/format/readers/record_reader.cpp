@@ -100,6 +100,12 @@ class RecordReader::Impl {
   }
 
   bool has_much_to_do() const {
+    // A few bytes of Parquet can stand for any amount of work.
+    if (parquet_ && parquet_->is_open()) return parquet_->has_rows_left() || (held_ && !held_->empty());
+    if (parquet_) {
+      return finished_ || can_read_in_place() || input_.is_compressed() ||
+             parquet_->kept_bytes() + input_.unread_bytes() + rest().size() > kLittleBytes;
+    }
     return !starved_ || holds_records() || input_.is_compressed() ||
            input_.unread_bytes() + rest().size() > kLittleBytes;
   }
@@ -118,8 +124,16 @@ class RecordReader::Impl {
     return held_ ? held_->pass(std::move(records), cells_.take_other_doubts()) : std::move(records);
   }
 
+  bool can_read_in_place() const {
+    return options_.read_again && options_.input_bytes && !input_.is_compressed();
+  }
+
   std::optional<Records> next_of_parquet(size_t text_bytes) {
-    if (!parquet_->is_open()) {
+    if (!parquet_->is_open() && can_read_in_place()) {
+      text_ = {};
+      taken_ = 0;
+      parquet_->open({*options_.input_bytes, options_.read_again});
+    } else if (!parquet_->is_open()) {
       if (rest().empty() && !last_ && !refill(text_bytes)) return std::nullopt;
       parquet_->keep(rest(), text_bytes);
       taken_ = text_.size();
@@ -150,9 +164,6 @@ class RecordReader::Impl {
     if (options_.admit_parquet) options_.admit_parquet();
     options_.syntax = Syntax::kParquet;
     parquet_.emplace(options_, cells_);
-    if (!options_.read_again || !options_.input_bytes || input_.is_compressed()) return;
-    text_ = {};
-    parquet_->open({*options_.input_bytes, options_.read_again});
   }
 
   // Adds to the unread text. False if there is nothing new to look at.

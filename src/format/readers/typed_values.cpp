@@ -1,5 +1,7 @@
 #include "format/readers/typed_values.h"
 
+#include <simdjson.h>
+
 #include <cmath>
 
 #include "base/simd.h"
@@ -239,15 +241,15 @@ std::optional<TypedValues> times(const Column& from, const ReadOptions& options,
   return placed;
 }
 
-bool are_valid_texts(const Strings& strings) try {
-  check_utf8(strings.chars.view());
+bool are_valid_texts(const Strings& strings) {
+  const std::string_view chars = strings.chars.view();
+  if (chars.empty()) return true;
+  if (chars.contains('\0') || !simdjson::validate_utf8(chars)) return false;
   // Then each is valid by itself, unless one begins within a character.
   for (size_t entry = 0; entry < strings.size(); ++entry) {
     if (!strings[entry].empty() && (strings[entry].front() & 0xC0) == 0x80) return false;
   }
   return true;
-} catch (const Error&) {
-  return false;
 }
 
 }  // namespace

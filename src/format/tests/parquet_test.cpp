@@ -159,6 +159,17 @@ TEST(Parquet, SmallRowGroupsAreJoinedAndTheirFooterIsSpooled) {
   EXPECT_LE(whole.batches, 6);
 }
 
+TEST(Parquet, AFooterThatIsTooLongToKeepIsReadAgain) {
+  std::mt19937_64 random(3);
+  Schema schema;
+  Batch rows{.rows = 700};
+  for (int field = 0; field < 100; ++field) {
+    schema.push_back({std::to_string(field), {kBoolean}});
+    rows.columns.push_back(random_column(random, {kBoolean}, rows.rows));
+  }
+  EXPECT_TRUE(read_all(file_of(schema, rows, 1), {}, 1000, 1 << 20).csv == csv_of(schema, rows));
+}
+
 TEST(Parquet, AnExportHasNoStringOfRowsThatWereLeftOut) {
   const Schema schema = {{"a", {kText}}};
   const Column names = column_of({kText}, {"public", "secret"}).take(Rows(50, 0));
