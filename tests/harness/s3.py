@@ -7,7 +7,6 @@ import hashlib
 import hmac
 import os
 import re
-import shutil
 import subprocess
 import threading
 import uuid
@@ -21,12 +20,12 @@ from typing import Any
 from urllib.parse import parse_qsl, quote, unquote
 from xml.sax.saxutils import escape
 
-from .cluster import PROGRAM, ROOT, Cluster, Port, eventually, fetch
+from .cluster import PROGRAM, Cluster, Port, eventually, fetch
+from .conda import MINIO
 
 BUCKET, REGION = "lake", "eu-test-1"
 URL = f"s3://{BUCKET}"
 ACCESS_KEY, SECRET_KEY, TOKEN = "test-access-key", "test/secret+key=0123", "test/session+token=="
-MINIO = shutil.which(os.environ.get("MILLRACE_MINIO", ROOT / "build/minio/bin/minio"))
 PAGE_KEYS = 7
 
 
@@ -115,6 +114,7 @@ class StandIn(ThreadingHTTPServer):
         self.objects: dict[str, tuple[bytes, datetime]] = {}
         self.written: list[tuple[str, int]] = []
         self.locks_objects = False
+        self.token = TOKEN  # Earlier ones have expired.
         # With versioning: each key's versions by their ids, oldest first. A delete marker has no body.
         self.versions: dict[str, dict[str, bytes | None]] | None = None
         # Each request is first sent on to this address, with a further parameter as Amazon adds one.
@@ -213,8 +213,10 @@ class Handler(BaseHTTPRequestHandler):
         signature = signature_of(self.command, path, query, signed, body)
         required = {"host", *(name.lower() for name in self.headers if name.lower().startswith("x-amz-"))}
         if (fields["Signature"] != signature or fields["Credential"] != f"{ACCESS_KEY}/{scope}"
-                or not required <= set(names) or self.headers["x-amz-security-token"] != TOKEN):
+                or not required <= set(names)):
             raise Refusal(403, "SignatureDoesNotMatch")
+        if self.headers["x-amz-security-token"] != self.server.token:
+            raise Refusal(400, "ExpiredToken")
         if self.headers["x-amz-content-sha256"] != payload:
             raise Refusal(400, "XAmzContentSHA256Mismatch")
         digest = base64.b64encode(hashlib.md5(body).digest()).decode()
