@@ -115,7 +115,7 @@ PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const 
   const Instant last = progress.slice_at.value_or(progress.started_at);
   const bool has_busy_slices = last < busy_until_ && (progress.reading || moment.now < last + kSliceGapMax) &&
                                moment.clock.event_time <= progress.open.end() + kLeftOutMax;
-  if (has_busy_slices && progress.demand.revise_every >= kReadStep && !is_missing_some()) {
+  if (has_busy_slices && progress.demand.revise_every >= kReadStep) {
     next.has_tail = false;
     // Its copy may lack records that the last merger has shown.
     if (!progress.slice_at) return {std::max(last + kSliceGapMax, moment.now + kSkew)};
