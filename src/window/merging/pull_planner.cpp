@@ -144,7 +144,7 @@ Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
   if (sealed.state.range.end == kBeginningOfTime) sealed.state.changes = changes_from_now(marks);
   progress.started_at = moment.now;
   // So a successor adds no tails to the leaders' work before its first slice tells how busy they are.
-  if (const TimeRange range = sealed.state.range; moment.read_mark > marks.seal() && !is_empty(range))
+  if (const TimeRange range = sealed.state.range; moment.read_mark != kBeginningOfTime && !is_empty(range))
     note_records(sealed.panes, range.end - range.begin, moment.now);
   return start(progress, std::move(sealed), marks.seal());
 }
