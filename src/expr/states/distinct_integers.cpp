@@ -1,4 +1,4 @@
-// DISTINCT over values that are kept as integers. Rows are hashed, as for any other type. What is merged or
+// DISTINCT over values that are kept as integers. Rows are mostly hashed, as for other types. What is merged or
 // loaded stays sorted, so it takes a tenth of the memory, and is added and subtracted in order.
 #include "base/finalized.h"
 #include "column/batch_encoding.h"
@@ -13,6 +13,8 @@ namespace {
 // this bit in its number of groups.
 constexpr size_t kBatchPairs = size_t{1} << 24;
 constexpr uint32_t kMoreFollow = uint32_t{1} << 31;
+// More at once come from a scan for views. That has them sorted in the end anyway, to pack them.
+constexpr size_t kHashedRowsMax = 8192;
 
 // A value counts once for each merge that has brought it, so that a merge can be undone.
 class DistinctIntegers final : public Cells {
@@ -33,6 +35,8 @@ class DistinctIntegers final : public Cells {
     if (!values.nulls.empty())
       pairs = pairs.take(
           rows_where(pairs.rows, [nulls = values.nulls.data()](size_t row) { return nulls[row] == 0; }));
+    if (pairs.rows > kHashedRowsMax)
+      return bags_.add(IntegerSets::of(pairs.columns[0].as<uint32_t>(), pairs.columns[1]), 1);
     if (!rows_) rows_.emplace(std::vector{kInteger, type()});
     Rows places;
     rows_->assign_by_runs(pairs, places);

@@ -11,6 +11,8 @@ using expr::Formula, expr::Predicate;
 // the finest nodes, sets share a task only if they would not split each other's nodes.
 constexpr double kSharedCellsMax = 0.4;
 constexpr double kFreelySharedCellsMax = 0.05;
+// DISTINCT sorts its values whether or not a task has taken out some repeats, so that pays only for many.
+constexpr double kSharedDistinctMax = 0.02;
 constexpr size_t kBytesPerOutput = 1024;
 
 Coverage coverage_of(const Bitmap& combinations) {
@@ -166,7 +168,8 @@ class Planner {
       keys[buckets_.settles(branch.inputs[0])].push_back(branch.inputs[0]);
     KnownGrouping& left = grouping_by(std::move(keys[0]), false);
     const KnownGrouping& settled = grouping_by(std::move(keys[1]), true);
-    if (left.grouping != nullptr && cells_per_record(left, settled) > kSharedCellsMax) return false;
+    const double cells_max = branch.kind == Branch::Kind::kDistinct ? kSharedDistinctMax : kSharedCellsMax;
+    if (left.grouping != nullptr && cells_per_record(left, settled) > cells_max) return false;
 
     Kind kind{{rest.tests, left.grouping}, 0};
     if (left.grouping != nullptr && finest_cells_per_record(left) > kFreelySharedCellsMax)

@@ -148,8 +148,7 @@ class Job {
       const Duration time = std::max(std::chrono::round<Duration>(cost.total - noted.total), 0us);
       noted.total += time;
       const uint64_t records = cost.records - std::exchange(noted.records, cost.records);
-      // Changes come on top of the records by which a table's pace is counted.
-      pass->work == SetCost::Work::kScanning ? pass->cost->add_scan(time, pass->logged ? 0 : records)
+      pass->work == SetCost::Work::kScanning ? pass->cost->add_scan(time, records)
                                              : pass->cost->add(pass->work, time);
     }
   }

@@ -21,6 +21,15 @@ constexpr Duration kAwaitedFor = partition::ChangeLogTuning().kept_for;
 constexpr Duration kSetKeptFor = 45s;
 constexpr size_t kPaneOverheadBytes = 128;
 
+// For the governor, while the result is held.
+std::shared_ptr<void> count_as_job(Runtime& runtime, std::span<const RecentScans::SharedPart> parts) {
+  std::vector<SharedSetCost> costs;
+  for (const RecentScans::SharedPart& part : parts) costs.emplace_back(part->pass.cost)->begin_job(runtime.now());
+  return on_release([&runtime, costs = std::move(costs)] {
+    for (const SharedSetCost& cost : costs) cost->end_job(runtime.now());
+  });
+}
+
 }  // namespace
 
 Origin::Origin(std::span<const Snapshot> views) : cut(cut_of(views)) {
@@ -93,13 +102,13 @@ void RecentScans::start(const PullTerms& terms, std::vector<SharedPart> parts, s
 Task<> RecentScans::run(ScanQueue::Order order, std::span<const SharedPart> parts) {
   using enum ScanQueue::Urgency;
   const partition::TableId table = order.table;
-  std::vector<SharedSetCost> jobs;
-  for (const SharedPart& part : parts) {
-    if (order.urgency <= kBases) jobs.emplace_back(part->pass.cost)->begin_job(context_.runtime.now());
+  // No final waits for a base yet. It is falling behind only if it takes longer than its slice lasted.
+  std::shared_ptr<void> working = order.urgency == kFinals ? count_as_job(context_.runtime, parts) : nullptr;
+  Timer overdue;
+  if (const TimeRange slice = parts[0]->pass.range; order.urgency == kBases) {
+    overdue = context_.runtime.after(slice.end - slice.begin,
+                                     [&] { working = count_as_job(context_.runtime, parts); });
   }
-  const auto working = on_release([&runtime = context_.runtime, jobs = std::move(jobs)] {
-    for (const SharedSetCost& cost : jobs) cost->end_job(runtime.now());
-  });
 
   Result<> outcome;
   try {
