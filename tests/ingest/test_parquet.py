@@ -113,7 +113,8 @@ def test_types_that_tables_lack_and_fields_that_are_no_columns(shared_cluster: C
         "long": ("decimal256(50, 5)", Decimal(f"-{10**44}.00005")),
         "clock": ("time32('ms')", time(1, 2, 3, 4000)),
         "local": ("timestamp('ms')", datetime(2026, 1, 2, 3)), "serial": ("uuid()", UUID(int=255).bytes),
-        "json": ("json_()", '{"a": [1]}'), "bytes": ("binary(2)", b"ok"), "nothing": ("null()", None)}
+        "json": ("json_()", '{"a": [1]}'), "bytes": ("binary(2)", b"ok"), "nothing": ("null()", None),
+        "never": ("timestamp('ns')", 2**63 - 1)}
     data = peers("by_pyarrow", {name: kind for name, (kind, _) in fields.items()},
                  [tuple(value for _, value in fields.values())])
     copy_in(meters.node, meters.table, data)
@@ -122,7 +123,7 @@ def test_types_that_tables_lack_and_fields_that_are_no_columns(shared_cluster: C
     assert json.loads(extra, parse_float=Decimal) == {
         "huge": 2**64 - 1, "half": Decimal("-0.5"), "tiny": -128, "long": fields["long"][1],
         "clock": "01:02:03.004", "local": "2026-01-02T03:00:00", "serial": str(UUID(int=255)),
-        "json": {"a": [1]}, "bytes": "ok"}
+        "json": {"a": [1]}, "bytes": "ok", "never": "infinity"}
     assert post(meters.node, meters.table, data)["duplicate"] == 1
 
 
@@ -226,4 +227,5 @@ def test_what_is_refused(shared_cluster: Cluster) -> None:
     failed = meters.node.http("/v1/sql", "SELECT 1 / (g - 5) FROM generate_series(1, 9) g",
                               {"Accept": MEDIA_TYPE})
     assert (failed.status, failed.json()["error"]["code"]) == (400, "22012")
+    assert "error" not in post(meters.node, meters.table, b"", feed="north", progress="now")
     assert "not Parquet" in post(meters.node, meters.table, b"meter,ts\n")["error"]["message"]

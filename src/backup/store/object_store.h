@@ -75,8 +75,8 @@ class ObjectStore {
 
   // For writers that must not overwrite what they have not seen. A tag follows an object's contents, and is
   // empty if there is no object. put_if() writes only if the object still has `tag`, and gives the new one.
-  // Finding `contents` there already counts as writing them, so what fences must name its writer. Only
-  // buckets have these.
+  // Finding `contents` there already counts as writing them, so what fences must name its writer. MinIO
+  // ignores the tag if the object is gone, so replace it and do not remove it. Only buckets have these.
   virtual Task<std::string> tag_of(std::string /*key*/) { refuse_conditions(); }
   virtual Task<std::optional<std::string>> put_if(std::string /*key*/, Bytes /*contents*/,
                                                   std::string /*tag*/) {

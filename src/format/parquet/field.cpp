@@ -143,6 +143,7 @@ int64_t micros_of_nanos(int64_t nanos) {
 // One that is beyond the range of microseconds stays beyond that of timestamps.
 int64_t micros_of(int64_t time, int scale) {
   constexpr int64_t kMillisMax = INT64_MAX / 1000;
+  if (time == INT64_MAX || time == -INT64_MAX) return time;  // DuckDB's infinities, in any unit.
   if (scale == kMillis) return 1000 * std::clamp(time, -kMillisMax, kMillisMax);
   return scale == kNanos ? micros_of_nanos(time) : time;
 }

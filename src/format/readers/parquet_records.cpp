@@ -16,6 +16,14 @@ size_t longest_string(const Column& column) {
   return longest;
 }
 
+// DuckDB writes an infinite date or time as the greatest number, or its negative.
+int sign_of_infinity(const Column& column, size_t row) {
+  const TypeId type = column.type.id;
+  if (type == TypeId::kDate) return column.as<int32_t>()[row] / INT32_MAX;
+  if (type != TypeId::kTimestamp && type != TypeId::kLocalTimestamp) return 0;
+  return static_cast<int>(column.as<int64_t>()[row] / INT64_MAX);
+}
+
 }  // namespace
 
 ParquetRecords::ParquetRecords(const ReadOptions& options, Cells& cells) : options_(options), cells_(cells) {
@@ -225,6 +233,8 @@ void ParquetRecords::add_field(size_t index, size_t row, std::span<std::string_v
 
 std::string_view ParquetRecords::json_of(size_t input, size_t row) {
   value_.truncate(0);
+  if (const int sign = sign_of_infinity(batch_.columns[input], row); sign != 0)
+    return sign > 0 ? R"("infinity")" : R"("-infinity")";
   inputs_[input].json.write(value_, batch_.columns[input], row);
   return value_.view();
 }
@@ -246,7 +256,7 @@ std::string_view ParquetRecords::describe(size_t row) {
     if (has_strings(values) && values.type.id != TypeId::kNumeric && !values.is_null(row)) {
       print_json_string(description_, values.string(row).substr(0, kRecordBytesMax));
     } else {
-      inputs_[input].json.write(description_, values, row);
+      description_.append(json_of(input, row));
     }
   }
   description_.put('}');

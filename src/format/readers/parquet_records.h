@@ -39,7 +39,7 @@ class ParquetRecords {
   std::optional<Batch> whole_batch() const;
   void add_record(size_t row);
   void add_field(size_t input, size_t row, std::span<std::string_view> record);
-  // These last until the next call. The value is not NULL.
+  // These last until the next call. Only JSON has a NULL.
   std::string_view json_of(size_t input, size_t row);
   std::string_view text_of(size_t input, size_t row);
   std::string_view describe(size_t row);

@@ -39,7 +39,9 @@ std::optional<Syntax> syntax_of(const Request& request) {
     return Syntax::kNdjson;
   if (type == "application/json") return Syntax::kJson;
   if (type == "text/csv" || type == "text/tab-separated-values") return Syntax::kCsv;
-  if (type == format::parquet::kMediaType) return Syntax::kParquet;
+  // An empty body is no Parquet file, but may report progress.
+  if (type == format::parquet::kMediaType)
+    return request.header("content-length") == "0" ? Syntax::kDetect : Syntax::kParquet;
   // What tools send when they were told no type.
   for (const char* vague : {"", "application/x-www-form-urlencoded", "application/octet-stream", "text/plain",
                             "application/gzip", "application/zstd"}) {
