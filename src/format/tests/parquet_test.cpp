@@ -112,7 +112,7 @@ std::string load(const ReadOptions& options, std::string_view input, size_t piec
 }
 
 TEST(Parquet, EveryTypeComesBackWhateverTheSizesOfGroupsBatchesAndMemory) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
   for (int round = 0; round < 30; ++round) {
     Schema schema;
     Batch rows{.rows = round == 0 ? 40'000 : 1 + random() % 1500};
@@ -151,7 +151,7 @@ TEST(Parquet, MemoryDoesNotFollowTheFieldsOrTheirStrings) {
 }
 
 TEST(Parquet, SmallRowGroupsAreJoinedAndTheirFooterIsSpooled) {
-  std::mt19937_64 random(2);
+  std::mt19937_64 random(2);  // NOLINT(bugprone-random-generator-seed)
   const Schema schema = {{"a", {kBigint}}};
   const Batch rows{{random_column(random, {kBigint}, 3000)}, 3000};
   const WholeFile whole = read_all(file_of(schema, rows, 2), {}, 1000, 1 << 20);
@@ -160,7 +160,7 @@ TEST(Parquet, SmallRowGroupsAreJoinedAndTheirFooterIsSpooled) {
 }
 
 TEST(Parquet, AFooterThatIsTooLongToKeepIsReadAgain) {
-  std::mt19937_64 random(3);
+  std::mt19937_64 random(3);  // NOLINT(bugprone-random-generator-seed)
   Schema schema;
   Batch rows{.rows = 700};
   for (int field = 0; field < 100; ++field) {

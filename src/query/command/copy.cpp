@@ -36,21 +36,20 @@ CopyOptions copy_options(Nodes definitions) {
   std::optional<char> escape;
   for (const Option& option : given) {
     const bool csv = options.format == Format::kCsv;
+    const bool is_text = options.format != Format::kParquet;
     if (option.name == "format") continue;
     if (option.name == "encoding") {
       Settings().set("client_encoding", option.value.value_or(""));
     } else if (options.format == Format::kBinary) {
       throw Error(code::kSyntax, "cannot specify {} in BINARY mode", option.name);
-    } else if (options.format == Format::kParquet && option.name != "repeated_hour") {
-      unsupported(fmt::format("COPY option \"{}\" with this format", option.name));
-    } else if (option.name == "header") {
+    } else if (option.name == "header" && is_text) {
       refuse_if(option.value == "match", "HEADER MATCH");
       options.header = !option.value || format::parse_boolean(*option.value);
     } else if (option.name == "repeated_hour") {
       format::parse_hour_pass(options.repeated_hour.emplace(option.value.value_or("")));
-    } else if (option.name == "delimiter") {
+    } else if (option.name == "delimiter" && is_text) {
       options.delimiter = one_character(option);
-    } else if (option.name == "null") {
+    } else if (option.name == "null" && is_text) {
       options.null_text = option.value.value_or("");
     } else if (option.name == "quote" && csv) {
       options.quote = one_character(option);
