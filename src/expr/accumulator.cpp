@@ -1,8 +1,10 @@
 #include "expr/accumulator.h"
 
 #include "column/flags.h"
+#include "expr/resolve.h"
 #include "expr/runners_up.h"
 #include "expr/states/cells.h"
+#include "expr/unprinted.h"
 
 namespace millrace::expr {
 namespace {
@@ -11,6 +13,11 @@ Mapping mapping_of(RowSpan groups, Selection from_groups, size_t from_size) {
   invariant(groups.size() == (from_groups ? from_groups->size() : from_size),
             "each merged group has a target");
   return {groups.size(), groups.data(), from_groups ? from_groups->data() : nullptr};
+}
+
+std::vector<Expr> inputs_of(const State& state) {
+  if (state.kind != State::Kind::kSum || state.distinct || state.inputs[0].type != kNumeric) return state.inputs;
+  return {make_call(std::string(kUnprinted), kNumeric, state.inputs)};
 }
 
 bool is_total(const State& state) { return !state.distinct && state.kind <= State::Kind::kSum; }
@@ -70,7 +77,7 @@ struct Accumulator::Plan {
 
 Accumulator::Accumulator(const State& state)
     : Accumulator(
-          std::make_shared<Plan>(state, Projection(state.inputs), std::optional<Evaluator>(state.filter))) {}
+          std::make_shared<Plan>(state, Projection(inputs_of(state)), std::optional<Evaluator>(state.filter))) {}
 Accumulator::Accumulator(std::shared_ptr<const Plan> plan)
     : plan_(std::move(plan)), cells_(make_cells(state())) {}
 Accumulator::Accumulator(const Accumulator& other) : Accumulator(other.plan_) {

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "base/finalized.h"
 #include "expr/key_words.h"
+#include "expr/percentiles.h"
 #include "expr/resolve.h"
 #include "expr/rewrite.h"
 #include "expr/runners_up.h"
 #include "expr/states/cells.h"
+#include "expr/states/champions.h"
 
 namespace millrace::expr {
 namespace {
@@ -145,6 +148,23 @@ class Planner {
     std::vector<Expr> inputs = call_.order;
     inputs.insert(inputs.begin(), argument());
     return state(call_.descending == (kKind == Kind::kFirst) ? Kind::kLast : Kind::kFirst, std::move(inputs));
+  }
+
+  // See Champions.
+  template <Kind kKind>
+  Expr by_key() {
+    refuse_until_finalized(call_.name);
+    if (call_.args.size() != 2) refuse();
+    if (call_.args[1].type == kJsonb) throw Error(sqlstate::kUnsupported, "ordering jsonb values is not supported");
+    call_.distinct = false;
+    const auto typed = [](const Expr& value) { return convert(value, value.type); };
+    return state(kKind, {typed(call_.args[0]), typed(call_.args[1]), null(kBoolean)});
+  }
+
+  Expr mode() {
+    refuse_until_finalized("mode()");
+    if (!call_.args.empty() || call_.order.size() != 1 || call_.distinct) refuse();
+    return state(Kind::kPercentileDisc, {convert(call_.order[0], call_.order[0].type), boolean(call_.descending)});
   }
 
   Expr approx_count_distinct() {
@@ -371,6 +391,9 @@ constexpr Definition kAggregates[] = {
     {"regr_r2", &Planner::of_pairs<OfPairs::kR2>},
     {"first", &Planner::by_order<Kind::kFirst>},
     {"last", &Planner::by_order<Kind::kLast>},
+    {"min_by", &Planner::by_key<Kind::kFirst>},
+    {"max_by", &Planner::by_key<Kind::kLast>},
+    {"mode", &Planner::mode},
     {"approx_count_distinct", &Planner::approx_count_distinct},
     {"approx_percentile", &Planner::approx_percentile},
     {"percentile_cont", &Planner::percentile<Kind::kPercentileCont>},
@@ -423,9 +446,11 @@ std::string to_sql(const State& state, std::span<const std::string> names) {
                                                 "percentile_cont",
                                                 "percentile_disc",
                                                 "string_agg"};
+  std::string_view name = is_mode(state) ? "mode" : kNames[static_cast<size_t>(state.kind)];
+  if (picks_by_key(state)) name = state.kind == Kind::kFirst ? "min_by" : "max_by";
   std::string inputs;
-  for (const Expr& input : state.inputs) inputs += (inputs.empty() ? "" : ", ") + to_sql(input, names);
-  return fmt::format("{}({}{}){}", kNames[static_cast<size_t>(state.kind)], state.distinct ? "DISTINCT " : "",
+  for (const Expr& input : std::span(state.inputs).first(state.inputs.size() - (picks_by_key(state) ? 1 : 0))) inputs += (inputs.empty() ? "" : ", ") + to_sql(input, names);
+  return fmt::format("{}({}{}){}", name, state.distinct ? "DISTINCT " : "",
                      inputs.empty() ? "*" : inputs,
                      state.filter ? fmt::format(" FILTER (WHERE {})", to_sql(*state.filter, names)) : "");
 }

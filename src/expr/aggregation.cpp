@@ -56,16 +56,28 @@ void Aggregation::save(Buffer& out, Selection groups) const {
     groups ? accumulator.take(*groups).save(out) : accumulator.save(out);
 }
 
-void Aggregation::merge_saved(Reader& in) {
-  const Batch keys = Batch::decode(in);
-  check_saved(std::ranges::equal(keys.columns, groups_.keys().columns, {}, &Column::type, &Column::type));
-  assign_groups(keys);
-  for (Accumulator& accumulator : accumulators_) {
-    Accumulator saved = accumulator.take({});
-    saved.load(in);
-    check_saved(saved.size() == keys.rows);
-    accumulator.merge(saved, assigned_);
+void Aggregation::merge(const GroupList& from) {
+  assign_groups(from.keys);
+  for (size_t i = 0; i < accumulators_.size(); ++i) accumulators_[i].merge(from.states[i], assigned_);
+}
+
+void Aggregation::merge_saved(Reader& in) { merge(no_groups().load(in)); }
+
+GroupList Aggregation::no_groups() const {
+  GroupList none{keys_.evaluate({})};
+  for (const Accumulator& accumulator : accumulators_) none.states.push_back(accumulator.take({}));
+  return none;
+}
+
+GroupList Aggregation::as_groups(const Batch& batch, Selection rows) const {
+  GroupList list = no_groups();
+  list.keys = keys_.evaluate(batch, rows);
+  const Rows groups = all_rows(list.size());
+  for (Accumulator& state : list.states) {
+    state.grow(list.size());
+    state.update(batch, groups, rows);
   }
+  return list;
 }
 
 std::vector<Rows> Aggregation::split(size_t parts) const {

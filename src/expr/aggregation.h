@@ -1,7 +1,7 @@
 // GROUP BY: a group table together with its accumulators.
 #pragma once
 
-#include "expr/accumulator.h"
+#include "expr/group_list.h"
 #include "expr/group_table.h"
 
 namespace millrace::expr {
@@ -13,6 +13,12 @@ class Aggregation {
 
   size_t size() const { return groups_.size(); }
   const GroupTable& groups() const { return groups_; }
+  std::span<const Accumulator> states() const { return accumulators_; }
+  std::span<Accumulator> states() { return accumulators_; }
+  // A list of its types and states, without groups.
+  GroupList no_groups() const;
+  // Makes each row a group of its own, and adds nothing.
+  GroupList as_groups(const Batch& batch, Selection rows = {}) const;
 
   void add(const Batch& batch, Selection rows = {});
   // `rows` has the values of the keys, and then what Accumulator::add_summaries() takes for each state.
@@ -22,6 +28,7 @@ class Aggregation {
 
   // `from` has the same keys and states.
   void merge(const Aggregation& from);
+  void merge(const GroupList& from);
 
   // Encodes the selected groups. merge_saved() adds them to an aggregation with the same keys and states.
   void save(Buffer& out, Selection groups = {}) const;

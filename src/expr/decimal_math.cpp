@@ -5,6 +5,7 @@
 #include "base/exertion.h"
 #include "expr/decimal.h"
 #include "expr/errors.h"
+#include "expr/quick_decimal_math.h"
 
 namespace millrace::expr {
 namespace {
@@ -43,6 +44,23 @@ int logarithm_weight(const Decimal& value) {
   if (value.sign() < 0) throw Error(errors::kBadLogarithm, "cannot take logarithm of a negative number");
   if (compare(value, {9, 1}) >= 0 && compare(value, {11, 1}) <= 0) return (value - kOne).exponent();
   return static_cast<int>(std::log10(std::abs(approximate_ln(value))));
+}
+
+struct QuickLogarithm {
+  TwoDoubles value;
+  int weight;
+};
+
+// Nothing unless the weight is plainly what logarithm_weight() gives.
+std::optional<QuickLogarithm> quick_ln(const Decimal& value) {
+  const std::optional<TwoDoubles> close = TwoDoubles::of(value);
+  if (!close || close->high <= 0) return std::nullopt;
+  const TwoDoubles logarithm = ln(*close);
+  if (close->high > 0.89 && close->high < 1.11) return QuickLogarithm{logarithm, logarithm_weight(value)};
+  // From 0.1 to 42, whose weights are 0 and 1.
+  const double size = std::fabs(logarithm.high);
+  if (std::fabs(size - 10) < 1e-9) return std::nullopt;
+  return QuickLogarithm{logarithm, size > 10 ? 1 : 0};
 }
 
 void note_product(const BigInt& factor) {
@@ -107,8 +125,9 @@ Decimal power_by_logarithm(const Decimal& base, const Decimal& exponent, double 
 
 Decimal sqrt(const Decimal& value, int scale) {
   if (value.sign() < 0) throw Error(errors::kBadPower, "cannot take square root of a negative number");
-  return Decimal{boost::multiprecision::sqrt(value.truncated(2 * scale + 2).digits), scale + 1}.rounded(
-      scale);
+  const BigInt square = value.truncated(2 * scale + 2).digits;
+  const std::optional<BigInt> root = quick_sqrt(square);
+  return Decimal{root ? *root : boost::multiprecision::sqrt(square), scale + 1}.rounded(scale);
 }
 
 Decimal sqrt(const Decimal& value) {
@@ -116,16 +135,28 @@ Decimal sqrt(const Decimal& value) {
 }
 
 Decimal exp(const Decimal& value) {
+  if (const std::optional<TwoDoubles> close = TwoDoubles::of(value); close && std::fabs(close->high) < 40) {
+    const int scale = result_scale(static_cast<int>(close->high * std::numbers::log10e), value.scale);
+    if (std::optional<Decimal> result = exp(*close).rounded(scale)) return std::move(*result);
+  }
   const double weight = std::clamp(approximate(value) * std::numbers::log10e, -2000.0, 2000.0);
   return exp_to(value, result_scale(static_cast<int>(weight), value.scale));
 }
 
 Decimal ln(const Decimal& value) {
+  if (const std::optional<QuickLogarithm> quick = quick_ln(value)) {
+    if (std::optional<Decimal> result = quick->value.rounded(result_scale(quick->weight, value.scale))) return std::move(*result);
+  }
   const int scale = result_scale(logarithm_weight(value), value.scale);
   return ln_to(value, scale + kSpareDigits).rounded(scale);
 }
 
 Decimal log(const Decimal& base, const Decimal& value) {
+  // A base near 1 would magnify the error.
+  if (const auto divisor = quick_ln(base), dividend = quick_ln(value); divisor && dividend && std::fabs(divisor->value.high) > 0.5) {
+    const int scale = result_scale(dividend->weight - divisor->weight, std::max(base.scale, value.scale));
+    if (std::optional<Decimal> result = (dividend->value / divisor->value).rounded(scale)) return std::move(*result);
+  }
   const int base_weight = logarithm_weight(base);
   const int weight = logarithm_weight(value) - base_weight;
   if (compare(base, kOne) == 0) errors::division_by_zero();

@@ -168,6 +168,8 @@ class GroupTable::Impl {
         reorganize(words, rows);
         prepare(words, begin, rows, chunk);
       }
+      // If most keys so far were new, the rest of the batch probably is too.
+      if (begin == kChunkRows && mode_ >= Mode::kPacked && 2 * added.size() > kChunkRows) reserve_slots(size_ + (keys.rows - begin) / 2);
       const size_t exceptions = assign_chunk(chunk, rows, &groups[begin], [&](size_t row) {
         added.push_back(static_cast<uint32_t>(begin + row));
       });
@@ -380,8 +382,9 @@ class GroupTable::Impl {
     }
     slots_[place] = {chunk.keys[row], group};
     if (mode_ == Mode::kWide) {
-      const uint64_t* const key = &chunk.wide[row * width_];
-      wide_keys_.insert(wide_keys_.end(), key, key + width_);
+      if (wide_keys_.size() < size_ * width_) wide_keys_.resize((size_ + std::min(size_ / 4, kChunkRows)) * width_);
+#pragma clang loop vectorize(disable) unroll(disable)
+      for (size_t i = 0; i < width_; ++i) wide_keys_[group * width_ + i] = chunk.wide[row * width_ + i];
     }
     return group;
   }
@@ -395,8 +398,14 @@ class GroupTable::Impl {
   void reserve_slots(size_t groups) {
     if (2 * groups <= slot_mask_) return;
     slot_mask_ = std::bit_ceil(2 * groups + 1) - 1;
-    for (const Slot slot : std::exchange(slots_, std::vector<Slot>(slot_mask_ + 2))) {
-      if (slot.group == kNoGroup) continue;
+    std::vector<Slot> old = std::exchange(slots_, std::vector<Slot>(slot_mask_ + 2));
+    // Without a branch, which would mostly be mispredicted.
+    size_t used = 0;
+    for (const Slot slot : old) {
+      old[used] = slot;
+      used += slot.group != kNoGroup ? 1 : 0;
+    }
+    for (const Slot slot : std::span(old).first(used)) {
       size_t at = home_of(slot.key, slot_mask_);
       while (slots_[at].group != kNoGroup) at = (at + 1) & slot_mask_;
       slots_[at] = slot;

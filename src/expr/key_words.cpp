@@ -90,10 +90,14 @@ class StringNumbers {
   }
 
   void grow() {
-    const std::vector<Slot> old = std::exchange(slots_, std::vector<Slot>(slots_.size() * 2));
+    std::vector<Slot> old = std::exchange(slots_, std::vector<Slot>(slots_.size() * 2));
     const size_t mask = slots_.size() - 1;
+    size_t used = 0;
     for (const Slot slot : old) {
-      if (slot.number == kUnknown) continue;
+      old[used] = slot;
+      used += slot.number != kUnknown ? 1 : 0;
+    }
+    for (const Slot slot : std::span(old).first(used)) {
       size_t at = slot.hash & mask;
       while (slots_[at].number != kUnknown) at = (at + 1) & mask;
       slots_[at] = slot;

@@ -38,6 +38,9 @@ const Overload& choose_overload(std::string_view name, const std::deque<Overload
 // and then `args` is unchanged.
 std::optional<Expr> build_syntax(std::string_view name, std::vector<Expr>& args, const Context& context);
 
+// Builds jsonb_build_object, jsonb_build_array and to_jsonb.
+Expr build_jsonb(std::string_view name, std::vector<Expr> args, const Context& context);
+
 // Builds "=", "<" and the others, and IN.
 Expr build_comparison(std::string_view name, Expr left, Expr right, const Context& context);
 Expr build_in(std::vector<Expr> args, const Context& context);

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "lsm/sieve.h"
 #include "lsm/snapshot.h"
 
 namespace millrace::lsm {
@@ -42,7 +43,7 @@ Copies copies_in(const Snapshot& snapshot);
 
 // As Snapshot::scan, with a cursor for each part, in order. Their sources are from one call of the above, and
 // their extents stand for `spec.time`.
-std::vector<std::unique_ptr<Cursor>> scan_parts(ScanSpec spec, std::span<const Part> parts);
+std::vector<std::unique_ptr<Cursor>> scan_parts(ScanSpec spec, std::span<const Part> parts, Sieve sieve = {});
 
 // Values of the first sort column that divide a component into `count` about equal ranges. They may repeat.
 // Throws as Cursor::next does.

@@ -34,6 +34,7 @@ struct Scan {
   ScanSpec spec;
   Tombstones tombstones;
   size_t rows_max = batch_rows_max(shape, spec);
+  Sieve sieve;
 };
 
 // Covers the times in `within` of the slice's rows from `first` on.
@@ -50,7 +51,7 @@ TimeRange extent_within(const SliceView& slice, size_t first, uint32_t time_colu
 class SievingCursor : public Cursor, protected Block {
  public:
   SievingCursor(std::shared_ptr<const Scan> scan, TimeRange extent)
-      : scan_(std::move(scan)), extent_(extent), block_filter_(scan_->shape, scan_->spec) {}
+      : scan_(std::move(scan)), extent_(extent), block_filter_(scan_->shape, scan_->spec, scan_->sieve) {}
 
   TimeRange extent() const final { return extent_; }
   void narrow(Bound bound) final { block_filter_.narrow(std::move(bound)); }
@@ -158,6 +159,7 @@ class ComponentCursor final : public SievingCursor {
   std::optional<Batch> next() override {
     if (!reader_) return std::nullopt;
     if (!root_) read_root();
+    if (!ruled_out_) rule_out_blocks();
     if (page_ && end_ < page_->rows[block_]) return read_from(end_);
     if (page_ && !seek(*page_, ++block_, page_->size())) page_ = nullptr;
     if (!page_) {
@@ -190,13 +192,19 @@ class ComponentCursor final : public SievingCursor {
     page_end_ = root_->size() * (number + 1) / count;
   }
 
+  void rule_out_blocks() {
+    SummaryReader::Scope scope{reader_->info().extent};
+    for (size_t page = page_number_; has_summary() && seek(*root_, page, page_end_); ++page) scope.pages.push_back(page);
+    ruled_out_ = SummaryReader::blocks_outside(*reader_, scan_->shape, scan_->spec.bounds, std::move(scope));
+  }
+
   // The disk then works while this page is read. The next one probably needs what most blocks lately have.
   void prefetch_next_page() {
     const std::map<uint32_t, size_t> reads = std::exchange(reads_by_column_, {});
     const size_t blocks = std::exchange(blocks_read_, 0);
     size_t number = page_number_;
     if (!seek(*root_, number, page_end_)) return;
-    if (blocks < kPrefetchedBlocksMin) return reader_->prefetch(root_->locations[number]);
+    if (blocks < kPrefetchedBlocksMin || !ruled_out_->empty()) return reader_->prefetch(root_->locations[number]);
     const std::shared_ptr<const Index> page = reader_->page(*root_, number);
     for (size_t begin = 0, end; begin < page->size(); begin = end + 1) {
       for (end = begin; end < page->size() && is_of_interest(*page, end);) ++end;
@@ -221,6 +229,8 @@ class ComponentCursor final : public SievingCursor {
   bool may_match(const Index& index, size_t entry) const {
     if (summaries_ && (&index == root_.get() ? summaries_->has_answered(entry)
                                              : summaries_->has_answered(page_number_ - 1, entry)))
+      return false;
+    if (ruled_out_ && (&index == root_.get() ? ruled_out_->has(entry) : ruled_out_->has(page_number_ - 1, entry)))
       return false;
     return is_of_interest(index, entry);
   }
@@ -272,6 +282,7 @@ class ComponentCursor final : public SievingCursor {
   std::optional<HiddenInComponent> hidden_;
   std::optional<ComponentReader> reader_;
   std::unique_ptr<SummaryReader> summaries_;
+  std::optional<BlockSet> ruled_out_;
   std::shared_ptr<const Index> root_;
   std::shared_ptr<const Index> page_;
   size_t page_number_ = 0;  // The next to consider.
@@ -386,7 +397,7 @@ Copies copies_in(const Snapshot& snapshot) {
   return copies;
 }
 
-std::vector<std::unique_ptr<Cursor>> scan_parts(ScanSpec spec, std::span<const Part> parts) {
+std::vector<std::unique_ptr<Cursor>> scan_parts(ScanSpec spec, std::span<const Part> parts, Sieve sieve) {
   std::vector<std::unique_ptr<Cursor>> cursors;
   if (parts.empty()) return cursors;
   const auto scan = std::make_shared<Scan>(*parts.front().source.value->scan);
@@ -395,6 +406,7 @@ std::vector<std::unique_ptr<Cursor>> scan_parts(ScanSpec spec, std::span<const P
   for (const Part& part : parts) spec.time = hull(spec.time, part.extent);
   scan->rows_max = batch_rows_max(scan->shape, spec);
   scan->spec = std::move(spec);
+  scan->sieve = std::move(sieve);
   for (const Part& part : parts) {
     const auto add = [&](auto cursor) {
       cursor->keep_to(part);

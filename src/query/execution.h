@@ -1,10 +1,12 @@
 // A running statement, as a wire protocol sees it.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/runtime.h"
 #include "base/task.h"
 #include "base/time.h"
 #include "column/column.h"
@@ -57,6 +59,11 @@ class Execution {
   // The client asks for more rows after a pause of its own, so statement_timeout counts from here. Throws if
   // the user may no longer have them, which goes for those that next() has given and are unsent too.
   virtual Task<> resume();
+  // Before the first next(): no more rows than this will be asked for, so it may leave out the others.
+  virtual void limit_rows(uint64_t /*rows*/) {}
+  // Runs `work`, such as the formatting of its rows, on a worker and in its user's turn. It must capture by
+  // value. Several calls may be under way.
+  virtual Task<> run_job(Runtime& runtime, std::function<void()> work);
 
   // When statement_timeout ends a COPY FROM. The caller's own waits for its data count too.
   virtual std::optional<Instant> deadline() const { return std::nullopt; }

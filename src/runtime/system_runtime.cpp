@@ -86,7 +86,8 @@ struct SystemRuntime::Parts {
   // They get as much of the processors as writes do, and one that hangs takes no other work's thread.
   WorkerPool overdue{"overdue", threads, memory.limit_bytes()};
   // Threads of their own, because an unprivileged thread cannot take back the priority that it gave up.
-  WorkerPool background{"background", threads, memory.limit_bytes(), kBackgroundNiceness};
+  // Long queries fill one more than `threads`. The rest are there so that a short one finds a thread.
+  WorkerPool background{"background", 2 * threads + 1, memory.limit_bytes(), kBackgroundNiceness};
 };
 
 SystemRuntime::SystemRuntime(RuntimeOptions options) : parts_(std::make_unique<Parts>(options)) {}

@@ -12,8 +12,9 @@ namespace {
 
 // One job in this many is taken by age and not by priority, so that no class of work starves.
 constexpr uint64_t kOldestEvery = 4;
+// A job of several steps ends after this long.
+constexpr Duration kTurn = 5ms;
 // In processor time, so that a busy machine does not make jobs look slow.
-constexpr Duration kTurn = 20ms;
 constexpr Duration kSlowJob = 200ms;
 // So much work in one piece may take that long with no chance to say so.
 constexpr size_t kSlowUnits = size_t{1} << 26;
@@ -34,11 +35,10 @@ class WorkerPool::Watch final : public Supervisor {
     if (is_aside_) return;
     const Duration now = thread_cpu_time();
     if (!began_) began_ = now;
-    taken_ = units >= kSlowUnits ? kSlowJob : now - *began_;
-    is_aside_ = taken_ >= kSlowJob && pool_.step_aside();
+    is_aside_ = (units >= kSlowUnits || now - *began_ >= kSlowJob) && pool_.step_aside();
   }
 
-  bool has_had_its_turn() const override { return taken_ >= kTurn; }
+  bool has_had_its_turn() const override { return std::chrono::steady_clock::now() >= turn_ends_; }
   Duration processor_time() const override { return thread_cpu_time(); }
 
   bool set_scratch(size_t bytes) override {
@@ -55,7 +55,7 @@ class WorkerPool::Watch final : public Supervisor {
  private:
   WorkerPool& pool_;
   std::optional<Duration> began_;
-  Duration taken_{};
+  std::chrono::steady_clock::time_point turn_ends_ = std::chrono::steady_clock::now() + kTurn;
   bool is_aside_ = false;
   size_t scratch_bytes_ = 0;
 };

@@ -148,6 +148,28 @@ def test_a_join_beside_such_a_window_must_name_its_side(shared_cluster: Cluster,
         bills.sql(statement.replace("{query}", bills.query("")))
 
 
+@pytest.mark.parametrize("replacement, above", [
+    ("SELECT meter, ts FROM {t} JOIN AS_OF({t}_price, ts%s) USING (meter)",
+     "SELECT ts FROM TUMBLE({t}_middle, ts, '1 hour', closed => 'right')"),
+    ("SELECT meter, ts FROM {t}_priced", "SELECT ts FROM TUMBLE({t}_middle, ts, '1 hour', closed => 'right')"),
+    ("SELECT meter, ts FROM TUMBLE({t}, ts, '1 hour', closed => 'right')",
+     "SELECT cents FROM {t}_middle JOIN AS_OF({t}_price, ts%s) USING (meter)")])
+def test_replacing_a_view_cannot_bring_them_together(shared_cluster: Cluster, replacement: str,
+                                                     above: str) -> None:
+    def replace(side: str) -> None:
+        bills = Bills(shared_cluster[0], False)
+        bills.sql(f"CREATE VIEW {{t}}_priced AS SELECT meter, ts FROM {{t}} JOIN AS_OF({{t}}_price, ts{side})"
+                  " USING (meter)")
+        bills.sql("CREATE VIEW {t}_inner AS SELECT meter, ts FROM {t}")
+        bills.sql("CREATE VIEW {t}_middle AS SELECT * FROM {t}_inner")
+        bills.sql("CREATE VIEW {t}_top AS " + above.replace("%s", side))
+        bills.sql("CREATE OR REPLACE VIEW {t}_inner AS " + replacement.replace("%s", side))
+
+    replace(", closed => 'right'")
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="AS_OF must say which row"):
+        replace("")
+
+
 def test_views_of_the_previous_release_keep_their_joins(make_cluster: Callable[..., Cluster]) -> None:
     cluster = previous_release(make_cluster())
     bills = Bills(cluster[0], True)

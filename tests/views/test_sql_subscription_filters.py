@@ -112,13 +112,24 @@ def test_a_condition_that_could_hide_such_a_row_is_refused(meters: Meters, emit:
 
 
 @pytest.mark.parametrize("rows", ["SELECT DISTINCT {columns} FROM {source}",
-                                  "SELECT {columns} FROM {source} OFFSET 1"])
-def test_behind_distinct_or_offset_a_condition_can_only_be_on_the_keys(meters: Meters, rows: str) -> None:
-    with (pytest.raises(psycopg.errors.FeatureNotSupported, match="stops passing"),
-          follow(meters, "changes", f"SELECT * FROM ({rows}) s WHERE kw > 100")):
-        pass
-    with follow(meters, "changes", f"SELECT * FROM ({rows}) s WHERE meter = 2") as copy:
+                                  "SELECT {columns} FROM {source} OFFSET 1",
+                                  "SELECT {columns} FROM {source} LIMIT 9",
+                                  "(SELECT {columns} FROM {source} LIMIT 9) UNION ALL "
+                                  "(SELECT {columns} FROM {source} LIMIT 0)"])
+def test_behind_these_a_condition_on_the_rows_needs_finals(meters: Meters, rows: str) -> None:
+    # Even one on a key would drop the row that tells of an emptied window.
+    for condition in ("WHERE kw > 100", "WHERE meter = 2", "JOIN {limits} USING (meter)"):
+        with (pytest.raises(psycopg.errors.FeatureNotSupported, match="stops passing"),
+              follow(meters, "changes", f"SELECT * FROM ({rows}) s {condition}")):
+            pass
+    with follow(meters, "final", f"SELECT * FROM ({rows}) s WHERE meter = 2") as copy:
         assert copy.fetch()[2] == 300
+
+
+def test_behind_a_limit_the_messages_can_be_chosen_or_summed(meters: Meters) -> None:
+    rows = f"(SELECT * FROM {SOURCE.format(view=meters.view, emit='changes', since=at(0))} LIMIT 2) s"
+    assert meters.node.sql(f"SELECT kw FROM {rows} WHERE window_status = 'final'") == [(200,), (300,)]
+    assert meters.node.sql(f"SELECT sum(kw) FROM {rows} WHERE kw > 250") == [(300,)]
 
 
 def test_a_window_fails_by_its_condition_and_a_join_does_not_hide_that(meters: Meters) -> None:

@@ -1,7 +1,6 @@
 // The operators on numbers.
 #include "expr/functions/define.h"
 #include "expr/resolve.h"
-#include "format/print.h"
 
 namespace millrace::expr {
 namespace {
@@ -217,30 +216,8 @@ void add_numeric_sign_operator(Registry& registry, const std::string& name, Oper
   registry.add(name, {{TypeId::kNumeric}, TypeId::kNumeric, prepare, keep_type}).never_fails();
 }
 
-// avg() comes here, so a quotient of fixed numerics is printed without a Decimal where it can be.
-struct Quotient {
-  static constexpr TypeId kId = TypeId::kNumeric;
-
-  SmallDecimal dividend;
-  SmallDecimal divisor;
-
-  void print(Buffer& out) const {
-    if (const auto small = try_divide(dividend, divisor))
-      return format::print_numeric(out, small->digits, small->scale);
-    (Decimal{dividend.digits, dividend.scale} / Decimal{divisor.digits, divisor.scale}).print(out);
-  }
-};
-
 Kernel prepare_quotient(const Expr& call) {
-  if (!all_fixed(call)) return row_kernel(call, [](const Decimal& a, const Decimal& b) { return a / b; });
-  return with_fixed_slot(call.args[0].type, [&]<class A>(A) {
-    return with_fixed_slot(call.args[1].type, [&]<class B>(B) {
-      return row_kernel(
-          call, [a_scale = int{call.args[0].type.scale}, b_scale = int{call.args[1].type.scale}](A a, B b) {
-            return Quotient{{a, a_scale}, {b, b_scale}};
-          });
-    });
-  });
+  return row_kernel(call, [](const Decimal& a, const Decimal& b) { return a / b; });
 }
 
 }  // namespace

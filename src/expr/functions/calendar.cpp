@@ -42,9 +42,14 @@ Interval checked_interval(int64_t months, int64_t days, Int128 micros) {
 
 int days_in_month(absl::CivilMonth month) { return (absl::CivilDay(month + 1) - 1).day(); }
 
-Zone::Zone(std::string_view name) : rules_(format::find_zone(name)) {}
+Zone::Zone(std::string_view name) : rules_(format::find_zone(name)) {
+  absl::TimeZone::CivilTransition first;
+  is_fixed_ = !rules_.NextTransition(absl::InfinitePast(), &first);
+  if (is_fixed_) known_offset_ = offset_at(rules_, 0);
+}
 
 std::optional<int64_t> Zone::steady_offset(int64_t micros) const {
+  if (is_fixed_) return known_offset_;
   const int64_t day = floor_divide(micros, kMicrosPerDay);
   if (day != known_day_) {
     const int64_t before = offset_at(rules_, (day - 1) * 86400);
@@ -63,6 +68,7 @@ bool Zone::is_steady(Timestamp first, Timestamp last) const {
   // No zone changes its offset and changes it back within three days, as steady_offset() also assumes.
   constexpr int64_t kStrideSeconds = 3 * 86400;
   constexpr int64_t kStridesMax = 16;
+  if (is_fixed_) return true;
   const int64_t begin = floor_divide(micros(first), kMicrosPerSecond);
   const int64_t strides = (floor_divide(micros(last), kMicrosPerSecond) - begin) / kStrideSeconds + 1;
   const int64_t offset = offset_at(rules_, begin);

@@ -26,13 +26,24 @@ inline Date date_of(LocalTimestamp time) {
   return {static_cast<int32_t>(floor_divide(micros(time), kMicrosPerDay))};
 }
 inline int64_t time_of_day(LocalTimestamp time) { return floor_modulo(micros(time), kMicrosPerDay); }
-inline absl::CivilDay civil(Date date) { return kEpochDay + date.days; }
+// As kEpochDay + date.days, which counts the years and months off one by one.
+inline absl::CivilDay civil(Date date) {
+  // The calendar repeats every 400 years. Within those, years are counted from March, so a leap day comes last.
+  constexpr int64_t kCycleDays = 146'097;
+  const int64_t since_year_0 = int64_t{date.days} + 719'468;
+  const auto in_cycle = static_cast<uint32_t>(floor_modulo(since_year_0, kCycleDays));
+  const uint32_t year = (in_cycle - in_cycle / 1460 + in_cycle / 36'524 - in_cycle / 146'096) / 365;
+  const uint32_t in_year = in_cycle - (365 * year + year / 4 - year / 100);
+  const uint32_t month = (5 * in_year + 2) / 153;
+  return absl::CivilDay(floor_divide(since_year_0, kCycleDays) * 400 + year + (month >= 10 ? 1 : 0),
+                        (month + 2) % 12 + 1, in_year - (153 * month + 2) / 5 + 1);
+}
 inline Date date_of(absl::CivilDay day) { return checked_date(day - kEpochDay); }
 
 // 1 for Monday to 7 for Sunday.
 inline int iso_weekday(Date date) { return floor_modulo(date.days + 3, 7) + 1; }
 // The day that decides which year an ISO week is in.
-inline absl::CivilDay thursday_of_week(Date date) { return civil(date) + (4 - iso_weekday(date)); }
+inline absl::CivilDay thursday_of_week(Date date) { return civil({date.days + 4 - iso_weekday(date)}); }
 inline int iso_week(Date date) { return (absl::GetYearDay(thursday_of_week(date)) - 1) / 7 + 1; }
 int days_in_month(absl::CivilMonth month);
 
@@ -57,6 +68,7 @@ class Zone {
   std::optional<int64_t> steady_offset(int64_t micros) const;
 
   absl::TimeZone rules_;
+  bool is_fixed_;  // Its offset never changes.
   mutable int64_t known_day_ = INT64_MIN;
   mutable std::optional<int64_t> known_offset_;
 };

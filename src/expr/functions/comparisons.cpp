@@ -63,6 +63,29 @@ struct Derived {
   }
 };
 
+// Most texts differ from a constant by their length alone.
+template <bool kNegated>
+Kernel prepare_equality(const Expr& call) {
+  if (call.args[0].type != kText || call.args[0].is_constant() || !call.args[1].is_constant() || call.args[1].is_null())
+    return prepare_relation<Derived<Equal, false, kNegated>>(call);
+  return [wanted = *call.args[1].value](Operands operands, size_t rows) {
+    const Column& texts = operands[0].column;
+    const auto is_as_long = [size = wanted.size(), codes = texts.as<uint32_t>().data(),
+                             offsets = texts.strings.offsets.as<uint32_t>().data()](size_t row) {
+      return offsets[codes[row] + 1] - offsets[codes[row]] == size;
+    };
+    Buffer flags;
+    uint8_t* const holds = flags.extend<uint8_t>(rows);
+    for (size_t row = 0; row < rows; ++row) holds[row] = is_as_long(row) != kNegated;
+    for (size_t row = 0; row < rows && !wanted.empty(); ++row) {
+      if (holds[row] == kNegated) continue;
+      note_work(wanted.size());
+      holds[row] = (texts.string(row) == wanted) != kNegated;
+    }
+    return with_nulls({kBoolean, flags.share()}, texts.nulls);
+  };
+}
+
 template <class T>
 Column find_slots(const Column& column, const std::vector<T>& sorted) {
   constexpr size_t kScannedMax = 32;
@@ -166,8 +189,8 @@ Column negation(Operands operands, size_t rows) {
 }  // namespace
 
 void add_comparisons(Registry& registry) {
-  registry.add_generic("=", prepare_relation<Equal>).never_fails();
-  registry.add_generic("<>", prepare_relation<Derived<Equal, false, true>>).never_fails();
+  registry.add_generic("=", prepare_equality<false>).never_fails();
+  registry.add_generic("<>", prepare_equality<true>).never_fails();
   registry.add_generic("<", prepare_relation<Less>).never_fails();
   registry.add_generic(">", prepare_relation<Derived<Less, true, false>>).never_fails();
   registry.add_generic("<=", prepare_relation<Derived<Less, true, true>>).never_fails();

@@ -6,6 +6,7 @@
 
 #include "expr/functions/define.h"
 #include "expr/functions/regex_syntax.h"
+#include "expr/functions/text_search.h"
 #include "expr/functions/utf8.h"
 #include "expr/resolve.h"
 
@@ -37,13 +38,38 @@ class LikePattern {
     if (!consume(text, pieces_.front())) return false;
     if (pieces_.size() == 1) return text.empty();
     for (size_t i = 1; i + 1 < pieces_.size(); ++i) {
-      while (!consume(text, pieces_[i])) {
+      const Text start = Text(pieces_[i]).substr(0, pieces_[i].find(kAnyCharacter));
+      while (true) {
+        const size_t at = find(text, start, 0);
+        if (at == Text::npos) return false;
+        text.remove_prefix(at);
+        if (consume(text, pieces_[i])) break;
         if (text.empty()) return false;
         text.remove_prefix(utf8::offset(text, 1));
       }
     }
-    text.remove_prefix(utf8::offset(text, utf8::length(text) - utf8::length(pieces_.back())));
+    Text ahead = text;
+    for (int32_t left = utf8::length(pieces_.back()); left > 0 && !ahead.empty(); --left)
+      ahead.remove_suffix(utf8::last(ahead).size());
+    text.remove_prefix(ahead.size());
     return consume(text, pieces_.back());
+  }
+
+  // A flag for each entry. They are searched as one text, for something that every match has.
+  Bytes matches(const Strings& entries) const {
+    Buffer flags;
+    std::memset(flags.extend(entries.size()), 0, entries.size());
+    const auto offsets = entries.offsets.as<uint32_t>();
+    const Text all = entries.chars.view().substr(0, offsets.back());
+    const Text sign = longest_literal();
+    note_work(all.size());
+    for (size_t code = 0; code < entries.size(); ++code) {
+      const size_t at = find(all, sign, offsets[code]);
+      if (at == Text::npos) break;
+      while (!sign.empty() && offsets[code + 1] <= at) ++code;
+      flags.data()[code] = matches(entries[code]) ? 1 : 0;
+    }
+    return flags.share();
   }
 
  private:
@@ -51,6 +77,20 @@ class LikePattern {
   static constexpr char kAnyCharacter = '\0';
 
   static char folded(char c) { return kIgnoreCase ? absl::ascii_tolower(c) : c; }
+
+  static size_t find(Text text, Text wanted, size_t from) {
+    return kIgnoreCase ? find_folded_text(text, wanted, from) : find_text(text, wanted, from);
+  }
+
+  // Of the middle pieces, since the others take no search.
+  Text longest_literal() const {
+    Text longest;
+    for (size_t i = 1; i + 1 < pieces_.size(); ++i) {
+      for (const auto part : std::views::split(pieces_[i], kAnyCharacter))
+        longest = std::ranges::max(longest, Text(part), {}, &Text::size);
+    }
+    return longest;
+  }
 
   static bool consume(Text& text, Text piece) {
     Text rest = text;
@@ -68,6 +108,20 @@ class LikePattern {
   // What lies between the percent signs.
   std::vector<std::string> pieces_;
 };
+
+template <bool kIgnoreCase>
+void define_like(Registry& registry, const std::string& name) {
+  Overload& like = define(registry, name, [](Text text, const LikePattern<kIgnoreCase>& pattern) { return pattern.matches(text); });
+  like.can_fail = [](const Expr& call) { return !call.args[1].is_constant(); };
+  like.prepare = [prepare_by_row = like.prepare](const Expr& call) -> Kernel {
+    if (!call.args[1].is_constant() || call.args[1].is_null()) return prepare_by_row(call);
+    return [by_row = prepare_by_row(call), pattern = LikePattern<kIgnoreCase>(*call.args[1].value)](Operands operands, size_t rows) {
+      const Column& texts = operands[0].column;
+      if (operands[0].constant || texts.strings.size() > 2 * rows) return by_row(operands, rows);
+      return with_nulls(Column{kBoolean, pattern.matches(texts.strings)}.take(texts.as<uint32_t>()), texts.nulls);
+    };
+  };
+}
 
 // Rewrites `LIKE pattern ESCAPE escape` to use a backslash.
 std::string like_escape(Text pattern, Text escape) {
@@ -272,13 +326,8 @@ void refuse_longer_forms(Registry& registry) {
 }  // namespace
 
 void add_patterns(Registry& registry) {
-  const auto by_variable = [](const Expr& call) { return !call.args[1].is_constant(); };
-  define(registry, "~~", [](Text text, const LikePattern<false>& pattern) {
-    return pattern.matches(text);
-  }).can_fail = by_variable;
-  define(registry, "~~*", [](Text text, const LikePattern<true>& pattern) {
-    return pattern.matches(text);
-  }).can_fail = by_variable;
+  define_like<false>(registry, "~~");
+  define_like<true>(registry, "~~*");
   define(registry, "like_escape", like_escape);
   add_regex_functions(registry);
   refuse_longer_forms(registry);

@@ -75,11 +75,13 @@ void add_conversions(Registry& registry);
 void add_finishers(Registry& registry);
 
 void add_jsonb(Registry& registry);
+void add_jsonb_builders(Registry& registry);
 void add_maths(Registry& registry);
 void add_number_templates(Registry& registry);
 void add_patterns(Registry& registry);
 void add_text(Registry& registry);
 void add_time_arithmetic(Registry& registry);
+void add_time_buckets(Registry& registry);
 void add_time_fields(Registry& registry);
 void add_time_templates(Registry& registry);
 

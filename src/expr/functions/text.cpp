@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "expr/functions/define.h"
+#include "expr/functions/text_search.h"
 #include "expr/functions/utf8.h"
 #include "expr/resolve.h"
 
@@ -27,14 +28,6 @@ Text after_chars(Text text, int64_t count) { return text.substr(utf8::offset(tex
 Text substring(Text text, int32_t start, int32_t count) {
   if (count < 0) throw Error(errors::kBadSubstring, "negative substring length not allowed");
   return after_chars(first_chars(text, int64_t{start} - 1 + count), int64_t{start} - 1);
-}
-
-// In linear time, which Text::find() does not promise.
-size_t search(Text text, Text wanted, size_t from = 0) {
-  if (wanted.size() <= 1) return text.find(wanted, from);
-  if (text.size() - from < wanted.size()) return Text::npos;
-  const void* const found = memmem(text.data() + from, text.size() - from, wanted.data(), wanted.size());
-  return found == nullptr ? Text::npos : static_cast<const char*>(found) - text.data();
 }
 
 // A whole character is found in UTF-8 only where that character is.
@@ -79,7 +72,7 @@ std::string pad(Text text, int32_t length, Text fill) {
 
 std::string replace(Text text, Text from, Text to) {
   std::string out;
-  for (size_t at = 0; !from.empty() && (at = search(text, from)) != Text::npos;
+  for (size_t at = 0; !from.empty() && (at = find_text(text, from)) != Text::npos;
        text.remove_prefix(at + from.size())) {
     note_work(to.size());
     check_size(std::ssize(out.append(text.substr(0, at)).append(to)));
@@ -100,7 +93,7 @@ std::string translate(Text text, Text from, Text to) {
 Text split_part(Text text, Text separator, int32_t position) {
   if (position == 0) throw Error(sqlstate::kInvalidParameter, "field position must not be zero");
   const auto find = [&](size_t from) {
-    return separator.empty() ? Text::npos : search(text, separator, from);
+    return separator.empty() ? Text::npos : find_text(text, separator, from);
   };
   int64_t skipped = int64_t{position} - 1;
   if (position < 0) {
@@ -122,13 +115,14 @@ std::string initcap(Text text) {
 }
 
 std::string reverse(Text text) {
+  if (utf8::is_ascii(text)) return {text.rbegin(), text.rend()};
   std::string out;
   for (; !text.empty(); text.remove_suffix(utf8::last(text).size())) out += utf8::last(text);
   return out;
 }
 
 int32_t position(Text text, Text wanted) {
-  const size_t at = search(text, wanted);
+  const size_t at = find_text(text, wanted);
   return at == Text::npos ? 0 : utf8::length(text.substr(0, at)) + 1;
 }
 
@@ -187,6 +181,20 @@ std::string quote_literal(Text text) {
   return (text.contains('\\') ? "E" : "") + enclose(replace(text, "\\", "\\\\"), '\'');
 }
 
+// Where all characters are ASCII's, the offsets tell.
+Kernel prepare_length(const Expr& call) {
+  return [by_row = row_kernel(call, [](Text text) { return utf8::length(text); })](Operands operands, size_t rows) {
+    const Column& column = operands[0].column;
+    if (operands[0].constant || column.strings.size() > 4 * rows || !utf8::is_ascii(column.strings.chars.view()))
+      return by_row(operands, rows);
+    note_work(column.strings.chars.size() / 8);
+    const auto length = [codes = column.as<uint32_t>().data(), offsets = column.strings.offsets.as<uint32_t>().data()](size_t row) {
+      return offsets[codes[row] + 1] - offsets[codes[row]];
+    };
+    return with_nulls({kInteger, generate<uint32_t>(rows, length)}, column.nulls);
+  };
+}
+
 // Defines the signature without the last parameter too, which is then a space.
 template <class Function>
 void define_with_spaces(Registry& registry, const std::string& name, Function function) {
@@ -202,7 +210,7 @@ void define_with_spaces(Registry& registry, const std::string& name, Function fu
 
 void add_text(Registry& registry) {
   define(registry, "||", [](Text a, Text b) { return std::string(a).append(b); });
-  define(registry, "length", [](Text text) { return utf8::length(text); }).never_fails();
+  define(registry, "length", [](Text text) { return utf8::length(text); }).never_fails().prepare = prepare_length;
   define(registry, "octet_length", [](Text text) { return static_cast<int32_t>(text.size()); }).never_fails();
   define(registry, "lower", [](Text text) {
     return absl::AsciiStrToLower({text.data(), text.size()});

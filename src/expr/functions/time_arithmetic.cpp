@@ -261,7 +261,7 @@ void add_time_arithmetic(Registry& registry) {
   add_zone_conversions(registry);
   add_constructors(registry);
   define(registry, "date_bin", date_bin<Timestamp>).prepare = prepare_date_bin;
-  define(registry, "date_bin", date_bin<LocalTimestamp>);
+  define(registry, "date_bin", date_bin<LocalTimestamp>).prepare = prepare_date_bin;
   define(registry, "age", age);
   define(registry, "age",
          [](Timestamp a, Timestamp b, const SessionZone& zone) { return age(zone.local(a), zone.local(b)); });

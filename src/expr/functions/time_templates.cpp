@@ -89,6 +89,8 @@ struct TimeTemplate {
     return literal;
   }
 
+  bool names_zone() const { return std::ranges::count(items, Text("TZ"), &Item::keyword) > 0; }
+
   std::vector<Item> items;
 };
 
@@ -106,7 +108,6 @@ struct Number {
 };
 
 std::optional<Number> numeric_field(Text keyword, const Moment& moment) {
-  const absl::CivilDay day = civil(moment.date);
   const int64_t seconds = moment.time_micros / kMicrosPerSecond;
   const int64_t fraction = moment.time_micros % kMicrosPerSecond;
   const auto size = static_cast<int>(keyword.size());
@@ -123,6 +124,7 @@ std::optional<Number> numeric_field(Text keyword, const Moment& moment) {
     const int digits = keyword == "MS" ? 3 : keyword == "US" ? 6 : keyword[2] - '0';
     return Number{fraction / static_cast<int64_t>(kPowersOfTen[6 - digits]), -digits};
   }
+  const absl::CivilDay day = civil(moment.date);
   if (keyword == "DD") return Number{day.day(), 2};
   if (keyword == "MM") return Number{day.month(), 2};
   if (Text("YYYY").starts_with(keyword)) return year(day.year());
@@ -180,11 +182,13 @@ std::optional<std::string> print(const TimeTemplate& pattern, const auto& number
   std::string out;
   for (const TimeTemplate::Item& item : pattern.items) {
     if (item.keyword.empty()) {
-      out += item.written;
+      for (const char c : item.written) out += c;
     } else if (const auto number = number_of(item.keyword)) {
       // A fraction's width is negative, and always kept.
-      out += fmt::format("{:0{}}", number->value,
-                         item.unpadded ? std::max(-number->width, 1) : std::abs(number->width));
+      const size_t width = item.unpadded ? std::max(-number->width, 1) : std::abs(number->width);
+      const fmt::format_int digits(number->value);
+      for (size_t size = digits.size(); size < width; ++size) out += '0';
+      for (const char digit : Text(digits.data(), digits.size())) out += digit;
       if (!item.ordinal.empty())
         out += item.ordinal == "TH" ? upper(ordinal_suffix(number->value)) : ordinal_suffix(number->value);
     } else {
@@ -401,7 +405,7 @@ void add_time_templates(Registry& registry) {
   define(registry, "to_char", [](Timestamp time, const TimeTemplate& pattern, const SessionZone& zone) {
     const LocalTimestamp local = zone.local(time);
     const int64_t offset_seconds = zone.offset_micros(time) / kMicrosPerSecond;
-    return print_time({date_of(local), time_of_day(local), offset_seconds, zone.abbreviation(time)}, pattern);
+    return print_time({date_of(local), time_of_day(local), offset_seconds, pattern.names_zone() ? zone.abbreviation(time) : ""}, pattern);
   });
   define(registry, "to_char", print_interval);
   define(registry, "to_timestamp", [](Text text, const TimeTemplate& pattern, const SessionZone& zone) {

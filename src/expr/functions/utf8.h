@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <string>
 
 namespace millrace::expr::utf8 {
@@ -10,7 +11,23 @@ namespace millrace::expr::utf8 {
 inline bool starts_character(char byte) { return (byte & 0xc0) != 0x80; }
 
 inline int32_t length(std::string_view text) {
-  return static_cast<int32_t>(std::ranges::count_if(text, starts_character));
+  constexpr uint64_t kOnes = 0x0101010101010101;
+  size_t count = 0;
+  for (uint64_t word = 0; text.size() >= sizeof(word); text.remove_prefix(sizeof(word))) {
+    std::memcpy(&word, text.data(), sizeof(word));
+    count += ((~word >> 7 | word >> 6) & kOnes) * kOnes >> 56;
+  }
+  return static_cast<int32_t>(count + std::ranges::count_if(text, starts_character));
+}
+
+inline bool is_ascii(std::string_view text) {
+  constexpr size_t kChunkBytes = 1024;
+  for (size_t begin = 0; begin < text.size(); begin += kChunkBytes) {
+    char bits = 0;
+    for (const char byte : text.substr(begin, kChunkBytes)) bits |= byte;
+    if ((bits & 0x80) != 0) return false;
+  }
+  return true;
 }
 
 // The bytes in the first `characters`, which may be negative or more than there are.

@@ -135,6 +135,7 @@ NodePtr compile(const Expr& expr) {
   }
   NodePtr node = compile_control(expr);
   if (!node) node = compile_quotient(expr);
+  if (!node) node = compile_small_numeric(expr);
   if (!node) node = compile_function(expr);
   if (node->uses_columns()) return node;
   return std::make_unique<UnfoldedNode>(expr, std::move(node));

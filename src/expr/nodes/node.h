@@ -45,9 +45,10 @@ using NodePtr = std::unique_ptr<const Node>;
 NodePtr compile(const Expr& expr);
 std::vector<NodePtr> compile_all(std::span<const Expr> exprs);
 
-// What compile() chooses from for a call. The first two give null for a call that is not of their kind.
+// What compile() chooses from for a call. The first three give null for a call that is not of their kind.
 NodePtr compile_control(const Expr& call);
 NodePtr compile_quotient(const Expr& call);
+NodePtr compile_small_numeric(const Expr& call);
 NodePtr compile_function(const Expr& call);
 
 }  // namespace millrace::expr

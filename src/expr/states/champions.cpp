@@ -1,5 +1,8 @@
 // The value of the row that comes first or last in some order: first() and last(), and min() and max() of
-// strings and intervals, which are ordered by themselves.
+// strings and intervals, which are ordered by themselves. max_by() and min_by() skip rows whose key is NULL,
+// and of those with equal keys both take the greatest value that is not NULL.
+#include "expr/states/champions.h"
+
 #include "column/builder.h"
 #include "column/kernels.h"
 #include "expr/decimal.h"
@@ -41,6 +44,23 @@ void append_ordered(std::string& out, const Column& column, size_t row) {
   });
 }
 
+// Integers that order as the values do, if that is easy. Otherwise nothing.
+Bytes ranks_of(const Column& column) {
+  const auto each = [&]<class T>(T, auto rank) {
+    return generate<int64_t>(column.size(), [rank, values = column.as<T>().data()](size_t row) { return rank(values[row]); });
+  };
+  switch (column.type.layout()) {
+    case Layout::kInt64:
+      return column.values;
+    case Layout::kInt32:
+      return each(int32_t{}, [](int32_t value) { return value; });
+    case Layout::kDouble:
+      return each(double{}, [](double value) { return ordered_bits(value + 0.0); });
+    default:
+      return {};
+  }
+}
+
 struct Champion {
   // Empty if there is no row yet.
   std::string order;
@@ -58,18 +78,20 @@ class Champions final : public ObjectCells<Champion> {
   explicit Champions(const State& state)
       : type_(state.type()),
         by_value_(state.kind == State::Kind::kMin || state.kind == State::Kind::kMax),
+        by_key_(picks_by_key(state)),
         wants_greatest_(state.kind == State::Kind::kMax || state.kind == State::Kind::kLast) {}
 
   // Finds each group's best row in the batch first, so that only those are copied.
   void update(const Batch& inputs, RowSpan groups) override {
     const Column& values = inputs.columns[0];
-    const auto order = std::span(inputs.columns).subspan(by_value_ ? 0 : 1);
-    const bool leads_with_time = order[0].type.layout() == Layout::kInt64 && order[0].nulls.empty();
-    const int64_t* const times = leads_with_time ? order[0].as<int64_t>().data() : nullptr;
+    const auto order = std::span(inputs.columns).subspan(by_value_ ? 0 : 1, by_key_ ? 1 : std::dynamic_extent);
+    const bool skips_nulls = by_value_ || by_key_;
+    const Bytes ranks = skips_nulls || order[0].nulls.empty() ? ranks_of(order[0]) : Bytes();
+    const int64_t* const times = ranks.empty() ? nullptr : ranks.as<int64_t>().data();
     best_rows_.resize(size(), kNoRow);
     Rows touched;
     for (uint32_t row = 0; row < groups.size(); ++row) {
-      if (by_value_ && values.is_null(row)) continue;
+      if (skips_nulls && order[0].is_null(row)) continue;
       uint32_t& best = best_rows_[groups[row]];
       if (best == kNoRow) {
         touched.push_back(groups[row]);
@@ -127,8 +149,17 @@ class Champions final : public ObjectCells<Champion> {
       const int side = challenger_.order.compare(reigning.substr(0, challenger_.order.size()));
       if (!reigning.empty() && side != 0 && (side > 0) != wants_greatest_) return;
     }
+    if (by_key_) append_tie_breaker(values, row);
     challenger_.value = bytes_of(values, row);
     change(group, [&](Champion& champion) { merge_cell(champion, challenger_, Direction::kAdd); });
+  }
+
+  void append_tie_breaker(const Column& values, size_t row) {
+    std::string& order = challenger_.order;
+    const size_t begin = order.size();
+    append_ordered(order, values, row);
+    order[begin] ^= 1;  // Now NULL is least.
+    for (size_t at = begin; at < order.size() && !wants_greatest_; ++at) order[at] = static_cast<char>(~order[at]);
   }
 
   void merge_cell(Champion& champion, const Champion& other, Direction) const override {
@@ -142,6 +173,7 @@ class Champions final : public ObjectCells<Champion> {
 
   Type type_;
   bool by_value_;
+  bool by_key_;
   bool wants_greatest_;
   // Scratch space for update().
   Rows best_rows_;

@@ -21,7 +21,10 @@ struct DistinctSketch {
 
   void add(uint64_t hash) {
     if (registers.empty()) {
-      const auto at = std::ranges::lower_bound(hashes, hash);
+      // Hashes are spread evenly, so its place is near its share of them.
+      auto at = hashes.begin() + static_cast<ptrdiff_t>(UInt128{hash} * hashes.size() >> 64);
+      while (at != hashes.end() && *at < hash) ++at;
+      while (at != hashes.begin() && at[-1] >= hash) --at;
       if (at == hashes.end() || *at != hash) hashes.insert(at, hash);
       if (hashes.size() * sizeof(uint64_t) > kRegisters) use_registers();
     } else {
@@ -31,6 +34,14 @@ struct DistinctSketch {
   }
 
   void merge(const DistinctSketch& other) {
+    if (registers.empty() && other.hashes.size() > 8) {
+      std::vector<uint64_t> both;
+      both.reserve(hashes.size() + other.hashes.size());
+      std::ranges::set_union(hashes, other.hashes, std::back_inserter(both));
+      hashes = std::move(both);
+      if (hashes.size() * sizeof(uint64_t) > kRegisters) use_registers();
+      return;
+    }
     for (const uint64_t hash : other.hashes) add(hash);
     if (other.registers.empty()) return;
     use_registers();
@@ -45,8 +56,12 @@ struct DistinctSketch {
   // Ertl's improved raw estimator, which needs no tables of bias.
   int64_t estimate() const {
     if (registers.empty()) return std::ssize(hashes);
+    std::array<std::array<uint16_t, kRankMax + 1>, 4> counts{};  // Several, so that additions overlap.
+    for (size_t i = 0; i < kRegisters; ++i) ++counts[i % 4][std::min<int>(registers[i], kRankMax)];
     std::array<double, kRankMax + 1> shares{};
-    for (const uint8_t rank : registers) shares[std::min<int>(rank, kRankMax)] += 1.0 / kRegisters;
+    for (int rank = 0; rank <= kRankMax; ++rank) {
+      for (const auto& some : counts) shares[rank] += some[rank] / double{kRegisters};
+    }
     double sum = 0;
     for (int rank = kRankMax; rank >= 1; --rank) sum = (sum + shares[rank]) / 2;
     double empty = shares[0];

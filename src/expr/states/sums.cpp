@@ -3,6 +3,7 @@
 
 #include "expr/decimal.h"
 #include "expr/states/cells.h"
+#include "expr/unprinted.h"
 
 namespace millrace::expr {
 namespace {
@@ -246,11 +247,29 @@ class DecimalSums final : public ObjectCells<DecimalSum> {
  public:
   void update(const Batch& inputs, RowSpan groups) override {
     const Column& values = inputs.columns[0];
+    const auto add = [this](uint32_t group, Decimal term) {
+      change(group, [&](DecimalSum& sum) { sum.value = sum.value + term; });
+    };
+    // The terms of a group are first added in 128 bits, in a place that its id chooses.
+    struct Partial {
+      std::optional<uint32_t> group;
+      SmallDecimal sum;
+    };
+    std::vector<Partial> partials(std::bit_ceil(std::min(size(), groups.size())));
+    const auto carry = [&](const Partial& partial) {
+      if (partial.group) add(*partial.group, {partial.sum.digits, partial.sum.scale});
+    };
     for_each_value(values, [&](size_t row) {
-      change(groups[row], [&](DecimalSum& sum) {
-        merge_cell(sum, {Decimal::parse(values.string(row))}, Direction::kAdd);
-      });
+      const std::optional<SmallDecimal> term = read_either_form(values.string(row));
+      if (!term) return add(groups[row], Decimal::parse(values.string(row)));
+      Partial& partial = partials[groups[row] & (partials.size() - 1)];
+      if (SmallDecimal sum = partial.sum; partial.group == groups[row] && try_add(sum, *term)) {
+        partial.sum = sum;
+      } else {
+        carry(std::exchange(partial, {groups[row], *term}));
+      }
     });
+    std::ranges::for_each(partials, carry);
   }
 
   Column finish() const override {

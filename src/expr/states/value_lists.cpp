@@ -1,8 +1,7 @@
-// States that keep the values themselves, as pairs of a group and a value: DISTINCT, exact percentiles and
-// string_agg. The last has values of several columns.
+// States that keep the values themselves, as pairs of a group and a value: DISTINCT and
+// string_agg. The latter has values of several columns.
 #include <algorithm>
 
-#include "base/exertion.h"
 #include "column/builder.h"
 #include "column/flags.h"
 #include "column/kernels.h"
@@ -169,75 +168,6 @@ class Distinct final : public ValueLists {
   bool may_have_dead_ = false;
 };
 
-std::optional<double> fraction_of(const Expr& written) {
-  // Views are compiled on the loop.
-  const std::optional<Expr> constant =
-      within_units(size_t{1} << 20, [&] { return evaluate_constant(written); });
-  if (!constant) throw Error(sqlstate::kLimitExceeded, "a percentile's fraction takes too long to compute");
-  return constant->is_null() ? std::nullopt : std::optional(checked_fraction(constant->as<double>()));
-}
-
-class Percentiles final : public ValueLists {
- public:
-  explicit Percentiles(const State& state)
-      : ValueLists(state),
-        interpolates_(state.kind == State::Kind::kPercentileCont),
-        fraction_(fraction_of(state.inputs[1])),
-        descending_(state.inputs[2] == boolean(true)),
-        pairs_(pair_types()) {}
-
-  size_t memory_bytes() const override { return pairs_.memory_bytes(); }
-
-  void merge(const Cells& from, const Mapping& mapping, Direction) override {
-    const auto& other = static_cast<const Percentiles&>(from);
-    std::optional<Rows> kept;
-    if (mapping.count > 0) add(other.moved(other.pairs(), mapping, kept));
-  }
-
-  Column finish() const override {
-    const Batch all = pairs();
-    const Rows sorted = sorted_rows(all, std::array{SortKey{0}, SortKey{1, descending_}});
-    Rows counts(size());
-    for (const uint32_t group : group_ids(all)) ++counts[group];
-    ColumnBuilder out(all.columns[1].type);
-    RowSpan left = sorted;
-    for (const uint32_t count : counts) {
-      count == 0 || !fraction_ ? out.add_null() : add_percentile(out, all.columns[1], left.first(count));
-      left = left.subspan(count);
-    }
-    return out.view();
-  }
-
- private:
-  void add(const Batch& pairs) override { pairs_.append(pairs); }
-  Batch pairs() const override { return pairs_.view(); }
-
-  void add_percentile(ColumnBuilder& out, const Column& values, RowSpan sorted) const {
-    const auto count = static_cast<double>(sorted.size());
-    if (!interpolates_) {
-      const size_t rank = std::max(static_cast<size_t>(std::ceil(*fraction_ * count)), size_t{1});
-      // Of equal values that are written differently, the same one is taken in any order of arrival.
-      const auto is_before = [&](uint32_t a, uint32_t b) {
-        return compare_values(values, a, values, b) * (descending_ ? -1 : 1) < 0;
-      };
-      const auto equal = std::ranges::equal_range(sorted, sorted[rank - 1], is_before);
-      const uint32_t row =
-          std::ranges::max(equal, {}, [&](uint32_t candidate) { return bytes_of(values, candidate); });
-      return out.append(values, row, row + 1);
-    }
-    const double position = *fraction_ * (count - 1);
-    const double below = values.as<double>()[sorted[static_cast<size_t>(position)]] + 0.0;
-    const double above = values.as<double>()[sorted[static_cast<size_t>(std::ceil(position))]] + 0.0;
-    const double part = position - std::floor(position);
-    out.add(part == 0 ? below : below + part * (above - below));
-  }
-
-  bool interpolates_;
-  std::optional<double> fraction_;
-  bool descending_;
-  BatchBuilder pairs_;
-};
-
 class Strings final : public ValueLists {
  public:
   explicit Strings(const State& state) : ValueLists(state, kept_inputs(state)), pairs_(pair_types()) {
@@ -315,6 +245,5 @@ class Strings final : public ValueLists {
 
 std::unique_ptr<Cells> make_strings(const State& state) { return std::make_unique<Strings>(state); }
 std::unique_ptr<Cells> make_distinct(const State& state) { return std::make_unique<Distinct>(state); }
-std::unique_ptr<Cells> make_percentiles(const State& state) { return std::make_unique<Percentiles>(state); }
 
 }  // namespace millrace::expr

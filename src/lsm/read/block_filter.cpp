@@ -11,6 +11,9 @@ namespace {
 // many.
 constexpr size_t kKeptShare = 8;
 constexpr size_t kRestBlocks = 7;
+// A sieve that spares less than half of so many blocks in a row rests for a while.
+constexpr size_t kVainSiftsMax = 3;
+constexpr size_t kSieveRestBlocks = 48;
 
 // Flags the rows that are still of interest.
 class Choice {
@@ -32,6 +35,14 @@ class Choice {
 
   void drop(RowSpan rows) {
     for (const uint32_t row : rows) count_ -= std::exchange(flags_.data()[row], 0);
+  }
+
+  void keep_only(RowSpan rows) {
+    Buffer flags;
+    std::memset(flags.extend(flags_.size()), 0, flags_.size());
+    count_ = 0;
+    for (const uint32_t row : rows) count_ += flags.data()[row] = flags_.data()[row];
+    flags_ = std::move(flags);
   }
 
   // NaN is kept, whether it is a value or a limit.
@@ -78,8 +89,10 @@ bool has_plain_order(Type type) {
   return type.layout() == Layout::kString ? type.id == TypeId::kText : type.id != TypeId::kInterval;
 }
 
+}  // namespace
+
 // Reads no column of a block twice.
-class Columns {
+class BlockFilter::Columns {
  public:
   explicit Columns(Block& block) : block_(block) {}
 
@@ -103,7 +116,24 @@ class Columns {
   std::vector<std::pair<uint32_t, Column>> known_;
 };
 
-}  // namespace
+Rows rows_within(const Column& values, const Bound& bound) {
+  Choice choice(values.size());
+  if (has_plain_order(values.type)) choice.keep_within(values, bound);
+  return choice.rows();
+}
+
+std::optional<Rows> BlockFilter::sift(Columns& columns, size_t rows) {
+  if (!sieve_.keep) return std::nullopt;
+  if (vain_sifts_ >= kVainSiftsMax) {
+    if (++vain_sifts_ == kVainSiftsMax + kSieveRestBlocks) vain_sifts_ = kVainSiftsMax - 1;
+    return std::nullopt;
+  }
+  Batch batch{std::vector<Column>(spec_.columns.size()), rows};
+  for (const uint32_t place : sieve_.places) batch.columns[place] = columns.whole(spec_.columns[place]);
+  Rows kept = sieve_.keep(batch);
+  vain_sifts_ = kept.empty() || kept.back() - kept.front() < rows / 2 ? 0 : vain_sifts_ + 1;
+  return kept;
+}
 
 void BlockFilter::narrow(Bound bound) {
   if (narrowed_.empty()) {
@@ -147,6 +177,11 @@ Batch BlockFilter::read(Block& block, TimeRange extent) {
     if (choice && !are_few()) blocks_to_rest_ = kRestBlocks;
   }
   if (choice && choice->count() == 0) return no_rows();
+  if (const std::optional<Rows> kept = sift(columns, block.size())) {
+    if (kept->empty()) return no_rows();
+    if (kept->size() * kKeptShare <= block.size()) (choice ? *choice : choice.emplace(block.size())).keep_only(*kept);
+    if (choice && choice->count() == 0) return no_rows();
+  }
 
   const Rows hidden = block.hidden();
   if (!hidden.empty()) (choice ? *choice : choice.emplace(block.size())).drop(hidden);

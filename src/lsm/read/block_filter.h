@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "lsm/sieve.h"
 #include "lsm/snapshot.h"
 
 namespace millrace::lsm {
@@ -19,11 +20,11 @@ class Block {
   virtual Rows hidden() = 0;
 };
 
-// Serves one cursor, and learns from its earlier blocks whether the bounds are worth trying.
+// Serves one cursor, and learns from its earlier blocks whether the bounds and the sieve are worth trying.
 class BlockFilter {
  public:
-  // Both must outlive it.
-  BlockFilter(const Shape& shape, const ScanSpec& spec) : shape_(shape), spec_(spec) {}
+  // All must outlive it.
+  BlockFilter(const Shape& shape, const ScanSpec& spec, const Sieve& sieve) : shape_(shape), spec_(spec), sieve_(sieve) {}
 
   // The spec's bounds, and the last one from narrow().
   std::span<const Bound> bounds() const { return narrowed_.empty() ? spec_.bounds : narrowed_; }
@@ -35,12 +36,20 @@ class BlockFilter {
   Batch no_rows() const;
 
  private:
+  class Columns;
+
   const FieldPick* pick_at(size_t place) const;
+  std::optional<Rows> sift(Columns& columns, size_t rows);
 
   const Shape& shape_;
   const ScanSpec& spec_;
+  const Sieve& sieve_;
   std::vector<Bound> narrowed_;
   size_t blocks_to_rest_ = 0;
+  size_t vain_sifts_ = 0;  // In a row, and then the blocks for which the sieve has rested.
 };
+
+// The rows that may be within a bound.
+Rows rows_within(const Column& values, const Bound& bound);
 
 }  // namespace millrace::lsm

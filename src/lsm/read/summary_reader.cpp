@@ -1,6 +1,8 @@
 #include "lsm/read/summary_reader.h"
 
+#include "column/kernels.h"
 #include "expr/columns.h"
+#include "lsm/read/block_filter.h"
 #include "lsm/rows/keys.h"
 
 namespace millrace::lsm {
@@ -88,7 +90,7 @@ std::optional<Batch> SummaryReader::next() {
     std::optional<Batch> pages = answer_from_root();
     std::erase_if(scope_.pages, [this](uint32_t page) { return has_answered(page); });
     if (!scope_.pages.empty() && open_summary()) {
-      answered_blocks_.resize(index_->blocks);
+      answered_blocks_ = {index_->blocks, index_->page_blocks};
       for (const SummaryChunk& chunk : index_->chunks) candidates_.push_back(candidates(chunk));
     }
     if (pages) return pages;
@@ -254,18 +256,36 @@ Batch SummaryReader::answer_from_chunk(size_t number) {
     answer =
         answer.take(rows_where(kept.size(), [&](size_t i) { return verdicts[kept[i]] == Period::kWhole; }));
   }
-  for (const uint32_t block : blocks) note_answered(chunk.first_block + block);
+  for (const uint32_t block : blocks) answered_blocks_.add(chunk.first_block + block);
   return answer;
 }
 
-// Blocks are answered in order.
-void SummaryReader::note_answered(size_t block) {
-  answered_blocks_[block] = true;
-  const size_t page = block / index_->page_blocks;
-  if (block + 1 != std::min<size_t>((page + 1) * index_->page_blocks, index_->blocks)) return;
-  answered_pages_[page] =
-      std::ranges::all_of(std::views::iota(page * index_->page_blocks, block),
-                          [this](size_t other) -> bool { return answered_blocks_[other]; });
+BlockSet SummaryReader::blocks_outside(ComponentReader& component, const Shape& shape, std::span<const Bound> bounds, Scope scope) {
+  const auto names_values = [](const Bound& bound) {
+    return bound.low && bound.high && (bound.among || compare_values(*bound.low, 0, *bound.high, 0) == 0);
+  };
+  const auto bound = std::ranges::find_if(bounds, [&](const Bound& each) { return each.column != shape.time && names_values(each); });
+  const auto is_sought = [&](const Bound& each) { return each.column == shape.order().front() && names_values(each); };
+  if (scope.pages.empty() || bound == bounds.end() || bound->column >= shape.types.size() || std::ranges::any_of(bounds, is_sought))
+    return {};
+  const SummarySpec spec{{{bound->column, kCommon}}};
+  SummaryReader reader(component, shape, spec, std::move(scope));
+  if (!reader.open_summary()) return {};
+  const std::vector<SummaryChunk>& chunks = reader.index_->chunks;
+  for (const SummaryChunk& chunk : chunks) reader.candidates_.push_back(reader.candidates(chunk));
+  BlockSet outside;
+  for (size_t number = 0; number < chunks.size(); ++number) {
+    if (reader.candidates_[number].empty()) continue;
+    const SummaryChunk& chunk = chunks[number];
+    const Rows within = rows_within(ChunkReader(reader, number, 0, chunk.ends.back()).read(spec.columns[0]), *bound);
+    for (const uint32_t block : reader.candidates_[number]) {
+      const auto next = std::ranges::lower_bound(within, chunk.begin_of(block));
+      if (next != within.end() && *next < chunk.ends[block]) continue;
+      if (outside.empty()) outside = {reader.index_->blocks, reader.index_->page_blocks};
+      outside.add(chunk.first_block + block);
+    }
+  }
+  return outside;
 }
 
 }  // namespace millrace::lsm

@@ -13,6 +13,7 @@ namespace {
 // Refuses whatever would wait for the end of a subscription, and gives each its filter.
 void check_subscriptions(Plan& plan, bool is_outermost) {
   for_each_subplan(plan, [](Plan& inner) { check_subscriptions(inner, false); });
+  if (std::holds_alternative<Append>(plan.source)) check_filters_over_union(plan);
   const auto* source = std::get_if<Opaque>(&plan.source);
   if (!source || !source->endless) return;
   bool ends = false;

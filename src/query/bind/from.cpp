@@ -9,22 +9,6 @@ namespace {
 
 using Kind = Join::Kind;
 
-// Whether a plan may give more rows than should be held in memory.
-bool is_large(const Plan& plan) {
-  const bool reduced = std::ranges::any_of(plan.ops, [](const Op& op) {
-    return std::holds_alternative<Aggregate>(op) || std::holds_alternative<Limit>(op);
-  });
-  if (const auto* append = std::get_if<Append>(&plan.source)) {
-    return !reduced &&
-           std::ranges::any_of(append->inputs, [](const Subplan& input) { return is_large(*input); });
-  }
-  if (const auto* shared = std::get_if<Shared>(&plan.source)) return !reduced && is_large(*shared->plan);
-  if (const auto* scan = std::get_if<TableScan>(&plan.source))
-    return !reduced && (!scan->table->valid_from || scan->table->colocate_with != 0);
-  const auto* opaque = std::get_if<Opaque>(&plan.source);
-  return !reduced && (std::holds_alternative<ViewScan>(plan.source) || (opaque && opaque->endless));
-}
-
 void shift(Scope& scope, uint32_t distance) {
   for (Scope::Name& name : scope.names) name.value = shift_columns(name.value, distance);
   for (Expr& value : scope.record_order) value = shift_columns(value, distance);

@@ -1,5 +1,8 @@
 // Function calls: plain, aggregate, and those that describe the session.
+#include "base/finalized.h"
+#include "expr/resolve.h"
 #include "expr/rewrite.h"
+#include "query/bind/arrays.h"
 #include "query/bind/level.h"
 #include "query/parse/errors.h"
 
@@ -57,17 +60,49 @@ size_t outer_mentions(const Level& level) {
   return level.outer ? level.outer->mentions + outer_mentions(*level.outer) : 0;
 }
 
+bool has_array_of_fractions(const PgQuery__FuncCall& call, const std::string& name) {
+  if (!name.starts_with("percentile_") || call.n_args != 1) return false;
+  const Node* fractions = call.args[0];
+  return is(fractions, PG_QUERY__NODE__NODE_A_ARRAY_EXPR) ||
+         (is(fractions, PG_QUERY__NODE__NODE_TYPE_CAST) && element_type_of(*fractions->type_cast->type_name));
+}
+
+// There is no type for arrays, so it gives the text of one.
+Expr bind_percentiles(Level& level, expr::AggregateCall aggregate, const std::optional<std::vector<Expr>>& fractions) {
+  constexpr size_t kFractionsMax = 128;
+  refuse_until_finalized("an array of percentiles");
+  if (fractions && fractions->size() > kFractionsMax)
+    throw Error(sqlstate::kLimitExceeded, "an array of percentiles can have at most {} fractions", kFractionsMax);
+  const Expr count = expr::plan_aggregate({"count", aggregate.order, aggregate.filter}, level.states, Level::kFirstState);
+  if (!fractions) return expr::null(expr::kText);
+  std::vector<Expr> results;
+  for (const Expr& fraction : *fractions) {
+    aggregate.args = {fraction};
+    level.binder.note_copy(aggregate.order.front());
+    Expr result = expr::plan_aggregate(aggregate, level.states, Level::kFirstState);
+    const bool is_flag = result.type == expr::kBoolean;
+    result = expr::cast(std::move(result), expr::kText, level.context());
+    results.push_back(is_flag ? level.call("left", {result, expr::number("1")}) : result);
+  }
+  return level.call("case", {level.call(">", {count, expr::number("0")}), expr::make_call("array of", expr::kText, std::move(results))});
+}
+
 Expr bind_plain_aggregate(Level& level, const PgQuery__FuncCall& call, const std::string& name,
                           Clause clause) {
   const size_t own_before = level.mentions;
   const size_t outer_before = outer_mentions(level);
-  const expr::AggregateCall aggregate = bind_aggregate(level, call, name, {"the argument of an aggregate"});
+  constexpr Clause kInside{"the argument of an aggregate"};
+  const bool has_array = has_array_of_fractions(call, name);
+  PgQuery__FuncCall bare = call;
+  bare.n_args = 0;
+  const expr::AggregateCall aggregate = bind_aggregate(level, has_array ? bare : call, name, kInside);
   // PostgreSQL counts such an aggregate as the outer query's.
   refuse_if(level.mentions == own_before && outer_mentions(level) > outer_before,
             "an aggregate of only an outer query's columns");
   if (!clause.aggregates)
     throw Error(code::kGrouping, "aggregate functions are not allowed in {}", clause.name);
-  return expr::plan_aggregate(aggregate, level.states, Level::kFirstState);
+  if (!has_array) return expr::plan_aggregate(aggregate, level.states, Level::kFirstState);
+  return bind_percentiles(level, aggregate, bind_array(level, *call.args[0], expr::kDouble, kInside));
 }
 
 // In a select list, generate_series joins every row with its values.
@@ -96,9 +131,9 @@ expr::AggregateCall bind_aggregate(Level& level, const PgQuery__FuncCall& call, 
   if (call.agg_filter)
     aggregate.filter = bind_condition(level, *call.agg_filter, {"FILTER", inside.aggregates});
 
-  if (static_cast<bool>(call.agg_within_group) != name.starts_with("percentile_")) {
+  if (static_cast<bool>(call.agg_within_group) != (name.starts_with("percentile_") || name == "mode")) {
     throw Error(code::kWrongObjectType,
-                "WITHIN GROUP goes with percentile_cont and percentile_disc, and only them");
+                "WITHIN GROUP goes with percentile_cont, percentile_disc and mode, and only them");
   }
   if (name == "string_agg") {
     for (const Node* node : MILLRACE_LIST(call, agg_order)) {

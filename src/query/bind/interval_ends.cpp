@@ -26,17 +26,22 @@ void IntervalEnds::note_aliases(std::span<const std::string> aliases, std::span<
 
 void IntervalEnds::note_window(const std::string& column, bool is_stored) {
   for (const std::string& name : names_of(column)) {
-    if (const auto join = joins_.find(name); join != joins_.end() && !is_stored) refuse(join->second);
-    windows_.insert(name);
+    if (const auto use = rival(name, is_stored); use && joins_.contains(*use)) refuse(joins_.at(*use));
+    windows_.emplace(name, is_in_replaced_view);
   }
 }
 
 void IntervalEnds::note_join(const std::string& dimension, const std::string& column, bool is_stored) {
   const Join join{dimension, column, is_stored};
   for (const std::string& name : names_of(column)) {
-    if (windows_.contains(name) && !is_stored) refuse(join);
-    joins_.try_emplace(name, join);
+    if (const auto use = rival(name, is_stored); use && windows_.contains(*use)) refuse(join);
+    joins_.try_emplace({name, is_in_replaced_view}, join);
   }
+}
+
+std::optional<IntervalEnds::Use> IntervalEnds::rival(const std::string& name, bool is_stored) const {
+  if (replaced_view != 0) return Use(name, !is_in_replaced_view);
+  return is_stored ? std::nullopt : std::optional(Use(name, false));
 }
 
 // The column's name, and those that it had further inside.
@@ -53,11 +58,11 @@ std::set<std::string> IntervalEnds::names_of(const std::string& column) const {
 }
 
 void IntervalEnds::refuse(const Join& join) {
-  throw Error(sqlstate::kInvalidParameter,
+  throw Unsided(Error(sqlstate::kInvalidParameter,
               "beside a window with closed => 'right', AS_OF must say which row a record at the end of an "
               "interval joins; {2}write AS_OF({0}, {1}, closed => 'right') for the row that was in force "
               "during that interval, or AS_OF({0}, {1}, closed => 'left') for one that starts at its end",
-              join.dimension, join.column, join.is_stored ? "in the view that has this join, " : "");
+              join.dimension, join.column, join.is_stored ? "in the view that has this join, " : ""));
 }
 
 }  // namespace millrace::query

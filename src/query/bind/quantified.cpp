@@ -1,7 +1,7 @@
 // x op ANY (array) and x op ALL (array). Arrays are no values here, so the elements must be known when the
 // statement is bound: as ARRAY[...], as a literal such as '{1,2}', or as a parameter.
 #include "format/array.h"
-#include "query/bind/level.h"
+#include "query/bind/arrays.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -32,6 +32,8 @@ Elements bind_array_parameter(Level& level, const Node& node, std::optional<Type
   return std::vector{expr::null()};
 }
 
+}  // namespace
+
 Elements bind_array(Level& level, const Node& node, Type tested, Clause clause) {
   const Node* array = &node;
   std::optional<Type> type;
@@ -57,8 +59,6 @@ Elements bind_array(Level& level, const Node& node, Type tested, Clause clause) 
   }
   return elements;
 }
-
-}  // namespace
 
 Expr bind_quantified(Level& level, const PgQuery__AExpr& operation, Clause clause) {
   const std::string name = builtin_name(MILLRACE_LIST(operation, name));

@@ -86,6 +86,8 @@ Query bind_as_defined(Binder& binder, Environment inner, const PlainView& view) 
       Query rows = bind_within(binder, inner, create, *create.tree().view_stmt->query);
       if (std::ranges::equal(rows.columns(), view.columns, {}, kind, kind)) return rows;
       if (!latest) latest.emplace(std::move(rows));
+    } catch (const IntervalEnds::Unsided&) {
+      throw;
     } catch (const Error& error) {
       if (!latest) latest.emplace(std::unexpected(error));
     }
@@ -164,6 +166,10 @@ Query bind_plain_view(Binder& binder, const PlainView& view) {
   inner.context.zone = view.zone;
   inner.context.table_zone.reset();
   inner.context.date_order = date_order_in(view.date_style);
+  IntervalEnds& ends = binder.interval_ends;
+  const bool was_within = ends.is_in_replaced_view;
+  ends.is_in_replaced_view |= view.id == ends.replaced_view && view.id != 0;
+  const auto leaving = on_release([&] { ends.is_in_replaced_view = was_within; });
   auto [rows, names, modifiers] = bind_as_defined(binder, std::move(inner), view);
   Project known{rows.columns()};
   known.values.resize(view.columns.size());
@@ -181,6 +187,23 @@ Query bind_plain_view(Binder& binder, const PlainView& view) {
   }
   modifiers.resize(names.size());
   return {std::move(rows), std::move(names), std::move(modifiers)};
+}
+
+void check_views_above(const Environment& environment, const PlainView& replacement) {
+  const auto after = std::make_shared<catalog::State>(*environment.catalog);
+  after->plain_views[replacement.name] = std::make_shared<PlainView>(replacement);
+  for (const auto& [name, view] : environment.catalog->plain_views) {
+    if (!environment.catalog->relations_under(view->id).contains(replacement.id)) continue;
+    Binder binder{environment};
+    binder.environment.catalog = after;
+    binder.interval_ends.replaced_view = replacement.id;
+    try {
+      bind_plain_view(binder, *view);
+    } catch (const IntervalEnds::Unsided&) {
+      throw;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): whoever reads that view is told.
+    }
+  }
 }
 
 Plan bind_materialized_view(Binder& binder, const catalog::Views::Ptr& def) {

@@ -15,4 +15,7 @@ Query bind_plain_view(Binder& binder, const catalog::PlainView& view);
 // final.
 Plan bind_materialized_view(Binder& binder, const catalog::Views::Ptr& def);
 
+// Throws if the replacement would bring together, in a view that reads it, what IntervalEnds keeps apart.
+void check_views_above(const Environment& environment, const catalog::PlainView& replacement);
+
 }  // namespace millrace::query

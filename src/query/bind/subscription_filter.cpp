@@ -14,7 +14,9 @@ constexpr size_t kNodesMax = 10'000;
 // What is known of a column, somewhere in the plan.
 struct Origin {
   std::optional<Expr> value;  // Over the subscription's columns, if it follows from those.
-  bool varies = false;        // It can differ between two versions of one group's row.
+  // A condition on it that the subscription's filter does not take could hide that a row has gone.
+  bool varies = false;
+  bool is_of_rows = false;  // It follows from the view's columns or the window's edges.
 };
 
 bool reads_reference_table(Plan& plan) {
@@ -33,6 +35,33 @@ bool keeps_all_rows(const Op& op) {
          (limit->offset.is_null() || (limit->offset.is_constant() && limit->offset.as<int64_t>() == 0));
 }
 
+// Such an operator needs the end of a LIMIT. Its rows are a table, and no longer messages.
+bool gathers(const Op& op) {
+  return std::holds_alternative<Aggregate>(op) || std::holds_alternative<Sort>(op) ||
+         std::holds_alternative<Window>(op);
+}
+
+bool may_drop_rows(const Op& op) {
+  if (const auto* join = std::get_if<Join>(&op)) return !join->keeps_unmatched_left();
+  if (const auto* unnest = std::get_if<Unnest>(&op)) return !unnest->keeps_empty;
+  return std::holds_alternative<Filter>(op);
+}
+
+Error hidden_removal() {
+  return {sqlstate::kUnsupported,
+          "subscribe() could not tell of a row that stops passing this condition, which combines the view's "
+          "aggregates with other values, or tests its columns behind LIMIT, OFFSET, DISTINCT or UNION; use "
+          "emit => 'final', or put the condition next to subscribe() or in a view"};
+}
+
+bool takes_rows_back(Plan& plan) {
+  if (std::ranges::any_of(plan.ops, gathers)) return false;
+  if (const auto* append = std::get_if<Append>(&plan.source))
+    return std::ranges::any_of(append->inputs, [](const Subplan& input) { return takes_rows_back(*input); });
+  const SubscriptionSource* source = SubscriptionSource::of(plan);
+  return source != nullptr && source->request.emit != window::Emit::kFinal;
+}
+
 class Conditions {
  public:
   Conditions(Plan& plan, SubscriptionSource& source)
@@ -43,7 +72,8 @@ class Conditions {
     for (uint32_t i = 0; i < plan.source_columns.size(); ++i) {
       columns_.push_back(
           {expr::column(i, plan.source_columns[i].type),
-           is_of_view(i) && std::ranges::any_of(expr::columns_used(view_.outputs[i]), is_aggregate)});
+           is_of_view(i) && std::ranges::any_of(expr::columns_used(view_.outputs[i]), is_aggregate),
+           is_of_view(i) || is_edge(i)});
     }
     // A subquery that reads a reference table is run again whenever that changes.
     if (std::ranges::none_of(plan.scalars,
@@ -57,35 +87,34 @@ class Conditions {
     if (auto* project = std::get_if<Project>(&op)) {
       std::vector<Origin> made;
       made.reserve(project->values.size());
-      for (const Expr& value : project->values) made.push_back({inlined(value), varies(value)});
+      for (const Expr& value : project->values)
+        made.push_back({inlined(value), uses(value, &Origin::varies), uses(value, &Origin::is_of_rows)});
       columns_ = std::move(made);
       return;
     }
     // Which rows these keep depends on those before, so no later condition may be tested ahead of them.
+    // Nor do notices come past it, so even a condition on a key would hide a window that has lost its rows.
     if (std::holds_alternative<Limit>(op) || std::holds_alternative<Distinct>(op)) {
-      for (Origin& column : columns_) column.value.reset();
+      for (Origin& column : columns_) {
+        column.value.reset();
+        column.varies |= column.is_of_rows;
+      }
       return;
     }
-    bool drops_rows = !std::holds_alternative<Lookup>(op);
+    bool drops_rows = may_drop_rows(op) || std::holds_alternative<Hop>(op);
     if (auto* filter = std::get_if<Filter>(&op)) {
       drops_rows = take_terms(filter->condition);
-    } else if (auto* join = std::get_if<Join>(&op)) {
-      drops_rows = !join->keeps_unmatched_left();
-      if (drops_rows) take_terms(join->condition);
-    } else if (const auto* unnest = std::get_if<Unnest>(&op)) {
-      drops_rows = !unnest->keeps_empty;
+    } else if (auto* join = std::get_if<Join>(&op); join && drops_rows) {
+      take_terms(join->condition);
     }
-    bool is_varying = false;
-    for_each_expr(op, [&](const Expr& value) { is_varying |= varies(value); });
-    if (drops_rows && is_varying && source_.request.emit != window::Emit::kFinal) {
-      throw Error(
-          sqlstate::kUnsupported,
-          "subscribe() could not tell of a row that stops passing this condition, which combines the view's "
-          "aggregates with other values, or tests them behind DISTINCT or OFFSET; use emit => 'final', or "
-          "put the condition in a view");
-    }
+    Origin added;
+    for_each_expr(op, [&](const Expr& value) {
+      added.varies |= uses(value, &Origin::varies);
+      added.is_of_rows |= uses(value, &Origin::is_of_rows);
+    });
+    if (drops_rows && added.varies && source_.request.emit != window::Emit::kFinal) throw hidden_removal();
     source_.drops_rows |= drops_rows;
-    columns_.resize(width, {.varies = is_varying});
+    columns_.resize(width, added);
   }
 
   std::vector<Expr> on_rows;
@@ -102,9 +131,9 @@ class Conditions {
 
   bool is_on_view(const Expr& term) const { return uses_only(term, 0, view_.outputs.size()); }
 
-  bool varies(const Expr& value) const {
+  bool uses(const Expr& value, bool Origin::* trait) const {
     return std::ranges::any_of(expr::columns_used(value), [&](uint32_t column) {
-      return column < columns_.size() && columns_[column].varies;
+      return column < columns_.size() && columns_[column].*trait;
     });
   }
 
@@ -186,9 +215,9 @@ void filter_subscription(Plan& plan) {
   Conditions conditions(plan, source);
   std::vector<Type> types = types_of(plan.source_columns);
   std::erase_if(plan.ops, keeps_all_rows);
+  const bool becomes_table = std::ranges::any_of(plan.ops, gathers) || source.request.emit == window::Emit::kFinal;
   for (Op& op : plan.ops) {
-    // From there on, its rows are like any table's.
-    if (std::holds_alternative<Limit>(op) && std::get<Limit>(op).ends()) break;
+    if (becomes_table && std::holds_alternative<Limit>(op) && std::get<Limit>(op).ends()) break;
     types = types_after(op, std::move(types));
     conditions.take_from(op, types.size());
   }
@@ -202,6 +231,10 @@ void filter_subscription(Plan& plan) {
   if (conditions.on_messages.empty()) return;
   source.message_filter = expr::conjunction(std::move(conditions.on_messages));
   plan.ops.insert(plan.ops.begin(), Filter{source.message_filter});
+}
+
+void check_filters_over_union(Plan& plan) {
+  if (std::ranges::any_of(plan.ops, may_drop_rows) && takes_rows_back(plan)) throw hidden_removal();
 }
 
 }  // namespace millrace::query

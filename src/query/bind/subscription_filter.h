@@ -10,4 +10,7 @@ namespace millrace::query {
 // subscription's own filter, which sends such a row as removed. Throws if another condition could hide one.
 void filter_subscription(Plan& plan);
 
+// For a plan whose source is a UNION ALL. Throws if it could hide such a row of a subscription in there.
+void check_filters_over_union(Plan& plan);
+
 }  // namespace millrace::query

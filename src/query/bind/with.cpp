@@ -1,7 +1,7 @@
 // WITH queries. Most are copied into each place that mentions them, and optimized there. As in PostgreSQL,
 // one that is mentioned more than once runs once instead, so that all see the same rows.
 #include "expr/rewrite.h"
-#include "query/bind/level.h"
+#include "query/bind/recursive.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -17,16 +17,14 @@ size_t depth_of(Plan& plan) {
   return deepest + 1;
 }
 
-void for_each_plan(Plan& plan, const std::function<void(Plan&)>& visit) {
-  visit(plan);
-  for_each_subplan(plan, [&](Plan& inner) { for_each_plan(inner, visit); });
-}
-
 // Whether it ends, and uses no value of an outer query.
 bool stands_alone(Plan& plan) {
   bool alone = true;
   std::set<uint32_t> defined;
+  std::set<uint32_t> recursions;
   for_each_plan(plan, [&](Plan& each) {
+    if (const auto* recursion = std::get_if<Recursion>(&each.source)) recursions.insert(recursion->number);
+    if (const auto* latest = std::get_if<LatestRows>(&each.source)) alone &= recursions.contains(latest->number);
     if (const auto* opaque = std::get_if<Opaque>(&each.source)) alone &= !opaque->endless;
     for (const Plan::Scalar& scalar : each.scalars) defined.insert(scalar.parameter);
     for (const Op& op : each.ops) {
@@ -59,12 +57,13 @@ bool should_run_once(const PgQuery__CommonTableExpr& named, Plan& plan, size_t m
 
 void bind_with(Level& level, const PgQuery__WithClause* with, const ProtobufCMessage& statement) {
   if (!with) return;
-  refuse_if(with->recursive, "WITH RECURSIVE");
   std::map<std::string, size_t> mentions = count_mentions(statement);
-  for (const Node* node : MILLRACE_LIST(*with, ctes)) {
-    const PgQuery__CommonTableExpr& named = *node->common_table_expr;
+  for (const PgQuery__CommonTableExpr* next : in_order_of_use(*with)) {
+    const PgQuery__CommonTableExpr& named = *next;
     refuse_if(!is(named.ctequery, PG_QUERY__NODE__NODE_SELECT_STMT), "a write in WITH");
-    Query query = bind_select(level.binder, &level, *named.ctequery->select_stmt).close();
+    refuse_if(named.search_clause || named.cycle_clause, "SEARCH or CYCLE in WITH");
+    Query query = with->recursive ? bind_recursive(level, named)
+                                  : bind_select(level.binder, &level, *named.ctequery->select_stmt).close();
     level.binder.interval_ends.note_aliases(strings_of(MILLRACE_LIST(named, aliascolnames)), query.names);
     rename_columns(query.names, MILLRACE_LIST(named, aliascolnames));
     level.binder.infer_parameters(query.plan);

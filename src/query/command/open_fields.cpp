@@ -85,6 +85,14 @@ class Loss {
       }
     } else if (auto* append = std::get_if<Append>(&source)) {
       for (const Subplan& input : append->inputs) places.merge(follow(*input, trace));
+    } else if (const auto* recursion = std::get_if<Recursion>(&source)) {
+      // A step may hand the column on to other places.
+      for (Places found = follow(*recursion->start, trace); std::exchange(places, found) != found || !trace.shared.contains(recursion->number);) {
+        trace.shared[recursion->number] = places;
+        found.merge(follow(*recursion->step, trace));
+      }
+    } else if (const auto* latest = std::get_if<LatestRows>(&source)) {
+      places = trace.shared.at(latest->number);
     } else if (const auto* shared = std::get_if<Shared>(&source)) {
       if (!trace.shared.contains(shared->number)) {
         Plan copy = *shared->plan;

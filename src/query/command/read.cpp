@@ -97,6 +97,10 @@ class FetchExecution : public Execution {
     return cursor_->rows.check_rights();
   }
 
+  Task<> run_job(Runtime& /*runtime*/, std::function<void()> work) override {
+    return cursor_->rows.run_job(std::move(work));
+  }
+
   Task<std::optional<Batch>> next() override {
     cursor_->is_fetching = true;
     std::optional<Batch> rows = co_await take_rows();

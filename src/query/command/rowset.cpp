@@ -60,6 +60,11 @@ class QueryExecution : public Execution {
     return rows_.check_rights();
   }
 
+  void limit_rows(uint64_t rows) override { rows_.limit_rows(rows); }
+  Task<> run_job(Runtime& /*runtime*/, std::function<void()> work) override {
+    return rows_.run_job(std::move(work));
+  }
+
   std::string tag() const override {
     return tag_ == "SHOW" || tag_ == "EXPLAIN" ? tag_ : fmt::format("{} {}", tag_, count_);
   }
@@ -132,6 +137,9 @@ const Schema& Execution::columns() const {
 const CopyOptions& Execution::copy_options() const { panic("only COPY has options"); }
 Task<std::optional<Batch>> Execution::next() { co_return std::nullopt; }
 Task<> Execution::resume() { co_return; }
+Task<> Execution::run_job(Runtime& runtime, std::function<void()> work) {
+  return offload(runtime, Priority::kScan, std::move(work));
+}
 Task<> Execution::write(Batch /*rows*/) { panic("only COPY FROM takes rows"); }
 Task<> Execution::write_invalid(std::vector<std::string> /*raw_rows*/, std::vector<std::string> /*causes*/) {
   panic("only COPY FROM takes rows");
@@ -302,6 +310,15 @@ Task<> isolate_cursors(SessionState& session, const Environment& writer) {
     if ((catalog::bit(right) & catalog::kAllWrites) == 0) continue;
     for (Rowset* rows : session.rowsets) co_await rows->finish_reading(table);
   }
+}
+
+void Rowset::limit_rows(uint64_t rows) {
+  if (plan_ && !traits_.endless && rows <= INT64_MAX)
+    plan_->add(Limit{.count = expr::constant(expr::kBigint, static_cast<int64_t>(rows))});
+}
+
+Task<> Rowset::run_job(std::function<void()> work) {
+  co_await run_.engine.admission.run_job(run_.memory, std::move(work));
 }
 
 Task<Batch> Rowset::all() {

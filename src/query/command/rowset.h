@@ -36,6 +36,9 @@ class Rowset {
   // Never an empty batch. Throws if an earlier call threw or was cancelled.
   Task<std::optional<Batch>> next();
   Task<Batch> all();
+  // See Execution for both.
+  void limit_rows(uint64_t rows);
+  Task<> run_job(std::function<void()> work);
   // For rows that next() gave earlier, and that go to the client only now.
   Task<> check_rights();
   // Stops the query, as if a call had failed.

@@ -247,7 +247,10 @@ Command create_plain_view_command(Binder& binder, const Statement& statement) {
   if (view.sources.empty()) environment.require(Right::kAdmin);
   if (statement.tree().view_stmt->replace)
     view.id = id_to_replace(environment, environment.catalog->plain_views, view.name, "view");
-  if (view.id != 0) view.authors = authors_of_replacement(environment);
+  if (view.id != 0) {
+    view.authors = authors_of_replacement(environment);
+    check_views_above(environment, view);
+  }
   std::vector<catalog::Step> steps{catalog::PutPlainView{view}};
   if (view.id == 0) steps = with_owner(environment, steps.front());
   expect_open_fields(*environment.catalog, view, steps);

@@ -6,21 +6,6 @@
 namespace millrace::query {
 namespace {
 
-bool is_correlated(const Join& join, const Expr& value) {
-  bool found = false;
-  expr::for_each_node(value, [&](const Expr& node) {
-    found |= node.kind == Expr::Kind::kParameter &&
-             std::ranges::count(join.correlations, node.index, &Join::Correlation::parameter) > 0;
-  });
-  return found;
-}
-
-bool is_correlated(const Join& join, Plan& plan) {
-  bool found = false;
-  for_each_expr(plan, [&](const Expr& value) { found |= is_correlated(join, value); });
-  return found;
-}
-
 // A term over the subquery's columns, over the join's instead.
 Expr on_join(const Join& join, uint32_t width, const Expr& term) {
   Expr moved = shift_columns(term, width);
@@ -56,18 +41,6 @@ std::optional<Cut> cut_at_last_filter(const Join& join) {
   return cut;
 }
 
-// The two sides of `inner = outer`, if the term has that form.
-std::optional<std::pair<Expr, Expr>> as_equality(const Join& join, const Expr& term) {
-  if (!term.is_call("=") || term.args[0].type != term.args[1].type) return std::nullopt;
-  for (const size_t inner : {0, 1}) {
-    const Expr& outer = term.args[1 - inner];
-    if (!is_correlated(join, term.args[inner]) && expr::columns_used(outer).empty()) {
-      return std::pair(term.args[inner], outer);
-    }
-  }
-  return std::nullopt;
-}
-
 // Groups the cut's rows by the inner sides of its equalities, and joins them on the outer sides.
 std::optional<Join> join_on_groups(const Join& join, uint32_t width, Cut cut,
                                    std::vector<expr::State> states) {
@@ -95,15 +68,21 @@ std::optional<Join> join_on_groups(const Join& join, uint32_t width, Cut cut,
   return grouped;
 }
 
-// The state's value when there are no rows.
-Expr empty_state(expr::State state) {
-  // Its inputs make no difference then, and may have parameters, which cannot be compiled.
-  for_each_expr(state, [](Expr& value) {
-    if (!value.is_constant()) value = expr::null(value.type);
-  });
-  expr::Accumulator none(state);
-  none.grow(1);
-  return expr::constant(none.finish());
+// With other conditions beside its equalities, the rows cannot be grouped. If they are few, they can still go
+// to wherever the outer ones are. Otherwise the outer values go to them: see for_many_values().
+std::optional<Join> join_on_rows(const Join& join, uint32_t width, const Cut& cut) {
+  const auto is_key = [&](const Expr& term) { return !expr::can_fail(term) && as_equality(join, term); };
+  const auto may_fail = [](const Expr& term) { return expr::can_fail(term); };
+  if (is_large(cut.rows) || std::ranges::none_of(cut.correlated, is_key)) return std::nullopt;
+  std::vector<Expr> terms;
+  for (const Expr& term : cut.correlated) terms.push_back(on_join(join, width, term));
+  if (std::ranges::any_of(terms, may_fail)) terms.insert(terms.begin(), join.guard);
+  return Join{.right = cut.rows,
+              .right_types = cut.rows.types,
+              .condition = expr::conjunction(std::move(terms)),
+              .correlations = join.correlations,
+              .timing = Join::Timing::kFirstIfAble,
+              .guard = join.guard};
 }
 
 bool add_aggregate_subquery(Plan& plan, const Join& join, const Cut& cut) {
@@ -134,6 +113,7 @@ bool add_exists(Plan& plan, const Join& join, const Cut& cut) {
   if (join.condition != expr::boolean(true) || cut.after.size() != 1 || !cut.rows.scalars.empty())
     return false;
   std::optional<Join> grouped = join_on_groups(join, plan.width(), cut, {});
+  if (!grouped) grouped = join_on_rows(join, plan.width(), cut);
   if (!grouped) return false;
   grouped->kind = Join::Kind::kExists;
   plan.add(std::move(*grouped));
@@ -141,6 +121,42 @@ bool add_exists(Plan& plan, const Join& join, const Cut& cut) {
 }
 
 }  // namespace
+
+bool is_correlated(const Join& join, const Expr& value) {
+  bool found = false;
+  expr::for_each_node(value, [&](const Expr& node) {
+    found |= node.kind == Expr::Kind::kParameter &&
+             std::ranges::count(join.correlations, node.index, &Join::Correlation::parameter) > 0;
+  });
+  return found;
+}
+
+bool is_correlated(const Join& join, Plan& plan) {
+  bool found = false;
+  for_each_expr(plan, [&](const Expr& value) { found |= is_correlated(join, value); });
+  return found;
+}
+
+std::optional<std::pair<Expr, Expr>> as_equality(const Join& join, const Expr& term) {
+  if (!term.is_call("=") || term.args[0].type != term.args[1].type) return std::nullopt;
+  for (const size_t inner : {0, 1}) {
+    const Expr& outer = term.args[1 - inner];
+    if (!is_correlated(join, term.args[inner]) && expr::columns_used(outer).empty()) {
+      return std::pair(term.args[inner], outer);
+    }
+  }
+  return std::nullopt;
+}
+
+Expr empty_state(expr::State state) {
+  // Its inputs make no difference then, and may have parameters, which cannot be compiled.
+  for_each_expr(state, [](Expr& value) {
+    if (!value.is_constant()) value = expr::null(value.type);
+  });
+  expr::Accumulator none(state);
+  none.grow(1);
+  return expr::constant(none.finish());
+}
 
 bool add_decorrelated(Plan& plan, const Join& join) {
   if (join.correlations.empty()) return false;

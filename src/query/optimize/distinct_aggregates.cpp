@@ -19,13 +19,6 @@ std::optional<Expr> distinct_input(const Aggregate& aggregate) {
   return std::ranges::any_of(aggregate.keys, has_spellings) ? std::nullopt : input;
 }
 
-std::vector<Op> after_distinct(Aggregate aggregate, const Expr& input) {
-  Distinct distinct{aggregate.keys};
-  distinct.keys.push_back(input);
-  for (expr::State& state : aggregate.states) state.distinct = false;
-  return {std::move(distinct), std::move(aggregate)};
-}
-
 // The other states are computed for each distinct value first, and then combined.
 std::vector<Op> in_two_steps(const Aggregate& aggregate, const Expr& input) {
   Aggregate by_value{aggregate.keys};
@@ -54,9 +47,7 @@ void drop_repeats_first(Plan& plan) {
     const auto* aggregate = std::get_if<Aggregate>(&plan.ops[i]);
     const std::optional<Expr> input = aggregate ? distinct_input(*aggregate) : std::nullopt;
     if (!input) continue;
-    const std::vector<Op> replacement = std::ranges::all_of(aggregate->states, &expr::State::distinct)
-                                            ? after_distinct(*aggregate, *input)
-                                            : in_two_steps(*aggregate, *input);
+    const std::vector<Op> replacement = in_two_steps(*aggregate, *input);
     plan.ops.insert(plan.ops.erase(plan.ops.begin() + i), replacement.begin(), replacement.end());
   }
 }

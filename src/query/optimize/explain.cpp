@@ -71,6 +71,13 @@ class Explainer {
               line("Read {}, which runs once{}", shared.name, explained_.contains(shared.number) ? "" : ":");
               if (explained_.insert(shared.number).second) nested(*shared.plan);
             },
+            [&](const Recursion& recursion) {
+              line("Start {} with:", recursion.name);
+              nested(*recursion.start);
+              line("Repeat while it gives {}rows:", recursion.drops_repeats ? "new " : "");
+              nested(*recursion.step);
+            },
+            [&](const LatestRows& latest) { line("Read the latest rows of {}", latest.name); },
             [&](const Opaque& opaque) { line("Read {}", opaque.label); },
         },
         plan.source);
@@ -185,15 +192,25 @@ class Explainer {
     names_.insert(names_.end(), calls.begin(), calls.end());
   }
 
+  Plan outer_values_of(const Join& join) const {
+    Schema columns;
+    for (const auto& [parameter, value] : join.correlations) columns.push_back({"outer " + sql({value}), value.type});
+    columns.push_back({"outer row", expr::kInteger});
+    return {Opaque{"the outer values"}, std::move(columns)};
+  }
+
   void step(const Join& join) {
     constexpr std::array kKinds{"Join",     "Left join", "Right join", "Full join",
                                 "Subquery", "Exists",    "Any",        "In"};
     const size_t width = names_.size();
     const bool on_demand = join.timing == Join::Timing::kOnDemand;
+    std::optional<Plan> joined;
+    if (on_demand) joined = for_many_values(join, outer_values_of(join), {});
     line("{}{}{}:", kKinds[static_cast<size_t>(join.kind)],
          join.partner.empty() ? "" : ", inside each partition unless the other side is small",
-         on_demand ? ", run for each outer value" : "");
-    const Names right = nested(on_demand ? *join.right : uncorrelated_right(join));
+         joined ? ", run for many outer values at once" : on_demand ? ", run for each outer value" : "");
+    Names right = nested(joined ? *joined : on_demand ? *join.right : uncorrelated_right(join));
+    right.resize(join.right_types.size());
     names_.insert(names_.end(), right.begin(), right.end());
     if (!join.left_keys.empty()) line("  Keys: ({}) = ({})", sql(join.left_keys), sql(join.right_keys));
     if (join.condition != expr::boolean(true)) line("  Condition: {}", sql({join.condition}));

@@ -27,11 +27,12 @@ class Lineage {
   // Whether rows that are worse in `key` than some others may be left unread.
   std::optional<Fragment::Race> race_on(const Order& key) const;
   void follow(const Op& op);
+  // The table's column that `value` just is, or else a number that none has.
+  uint32_t origin(const Expr& value) const;
 
  private:
   static constexpr uint32_t kComputed = UINT32_MAX;
 
-  uint32_t origin(const Expr& value) const;
   void redefine(std::span<const Expr> values);
   void note_term(const Expr& term);
   void note_bound(expr::Bound bound);

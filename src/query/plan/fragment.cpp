@@ -43,6 +43,18 @@ bool stays_in_partition(const Op& op, const Lineage& lineage) {
   return keys ? lineage.colocates(*keys) : works_row_by_row(op);
 }
 
+// Whether the first operator keeps a row for each key inside the partitions, and a later one undoes its order.
+bool picks_in_partition(std::span<const Op> ops, const Lineage& lineage) {
+  const auto* sort = std::get_if<Sort>(&ops.front());
+  if (!sort || sort->distinct_keys == 0 || sort->limit || !lineage.colocates(distinct_keys(*sort))) return false;
+  const auto next = std::ranges::find_if_not(ops.subspan(1), works_row_by_row);
+  if (next == ops.end()) return false;
+  const auto* window = std::get_if<Window>(&*next);
+  if (window) return window->partition == distinct_keys(*sort);
+  const auto* aggregate = std::get_if<Aggregate>(&*next);
+  return aggregate != nullptr && aggregate->keys.empty();
+}
+
 // What can be done to each share of the input of `op`, which needs all of it, to make that smaller. Changes
 // `op` to take the result.
 std::optional<Op> reducer_for(Op& op) {
@@ -129,8 +141,10 @@ Fragment split_off_fragment(Plan& plan) {
 
   Lineage lineage(scan);
   auto op = plan.ops.begin();
-  for (; op != plan.ops.end() && stays_in_partition(*op, lineage); ++op) {
-    fragment.per_partition |= gathering_keys(*op).has_value() || has_partner(*op);
+  for (; op != plan.ops.end(); ++op) {
+    const bool picks = picks_in_partition({op, plan.ops.end()}, lineage);
+    if (!picks && !stays_in_partition(*op, lineage)) break;
+    fragment.per_partition |= picks || gathering_keys(*op).has_value() || has_partner(*op);
     lineage.follow(*op);
     fragment.ops.push_back(std::move(*op));
   }
@@ -141,6 +155,19 @@ Fragment split_off_fragment(Plan& plan) {
   fragment.sought = lineage.sought();
   if (!lineage.drops_all()) fragment.partitions = partitions_with(*scan.table, lineage.bounds());
   return fragment;
+}
+
+std::optional<size_t> op_that_keeps_latest(const Fragment& fragment, const partition::TablePtr& table) {
+  const auto op = std::ranges::find_if_not(fragment.ops, works_row_by_row);
+  const auto* sort = op == fragment.ops.end() ? nullptr : std::get_if<Sort>(&*op);
+  if (!sort || sort->distinct_keys != 1 || sort->keys.size() < 2 || !sort->keys[1].descending ||
+      !fragment.per_partition || !fragment.sought || fragment.sought->columns.size() != 1)
+    return std::nullopt;
+  Lineage lineage(TableScan{table, fragment.scan.columns});
+  std::for_each(fragment.ops.begin(), op, [&](const Op& earlier) { lineage.follow(earlier); });
+  const bool is_by_key_and_time = lineage.origin(sort->keys[0].value) == fragment.sought->columns[0] &&
+                                  lineage.origin(sort->keys[1].value) == table->event_time;
+  return is_by_key_and_time ? std::optional<size_t>(op - fragment.ops.begin()) : std::nullopt;
 }
 
 std::vector<Op> split_off_shard_ops(Plan& plan) {

@@ -46,6 +46,9 @@ struct Fragment {
 // fragment's results. A join goes along unless its right side is in pages.
 Fragment split_off_fragment(Plan& plan);
 
+// The place of the operator, if any, that keeps only the latest row of each key that the fragment seeks.
+std::optional<size_t> op_that_keeps_latest(const Fragment& fragment, const partition::TablePtr& table);
+
 // After that, if the fragment has a shuffle: takes off the operators that can run on each shard by itself.
 std::vector<Op> split_off_shard_ops(Plan& plan);
 

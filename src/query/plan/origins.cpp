@@ -94,6 +94,13 @@ class Tracer {
       if (follows_choices_) follow(series->step, none);
     } else if (const auto* append = std::get_if<Append>(&source)) {
       for (const Subplan& input : append->inputs) follow(*input, {column});
+    } else if (const auto* recursion = std::get_if<Recursion>(&source)) {
+      if (!shared_columns_.emplace(recursion->number, column).second) return;
+      recursions_[recursion->number] = &source;
+      follow(*recursion->start, {column});
+      follow(*recursion->step, {column});
+    } else if (const auto* latest = std::get_if<LatestRows>(&source)) {
+      follow(*recursions_.at(latest->number), column);
     } else if (const auto* shared = std::get_if<Shared>(&source)) {
       if (!shared_columns_.emplace(shared->number, column).second) return;
       // It is the copy that for_each_source() has made for this plan alone.
@@ -105,6 +112,7 @@ class Tracer {
   bool follows_choices_;
   std::set<uint32_t> parameters_;
   std::set<std::pair<uint32_t, uint32_t>> shared_columns_;
+  std::map<uint32_t, Source*> recursions_;
 };
 
 }  // namespace

@@ -39,10 +39,19 @@ void for_each_subplan(Plan& plan, const std::function<void(Plan&)>& visit) {
   if (const auto* append = std::get_if<Append>(&plan.source)) {
     for (const Subplan& input : append->inputs) visit(*input);
   }
+  if (const auto* recursion = std::get_if<Recursion>(&plan.source)) {
+    visit(*recursion->start);
+    visit(*recursion->step);
+  }
   for (const Op& op : plan.ops) {
     if (const auto* join = std::get_if<Join>(&op)) visit(*join->right);
     if (const auto* lookup = std::get_if<Lookup>(&op)) visit(*lookup->table);
   }
+}
+
+void for_each_plan(Plan& plan, const std::function<void(Plan&)>& visit) {
+  visit(plan);
+  for_each_subplan(plan, [&](Plan& inner) { for_each_plan(inner, visit); });
 }
 
 void for_each_source(Plan& plan, const std::function<void(Plan&)>& visit) {
@@ -70,6 +79,21 @@ std::multiset<partition::TableId> tables_read(Plan& plan) {
     }
   });
   return tables;
+}
+
+bool is_large(const Plan& plan) {
+  const bool reduced = std::ranges::any_of(plan.ops, [](const Op& op) {
+    return std::holds_alternative<Aggregate>(op) || std::holds_alternative<Limit>(op);
+  });
+  if (const auto* append = std::get_if<Append>(&plan.source)) {
+    return !reduced &&
+           std::ranges::any_of(append->inputs, [](const Subplan& input) { return is_large(*input); });
+  }
+  if (const auto* shared = std::get_if<Shared>(&plan.source)) return !reduced && is_large(*shared->plan);
+  if (const auto* scan = std::get_if<TableScan>(&plan.source))
+    return !reduced && (!scan->table->valid_from || scan->table->colocate_with != 0);
+  const auto* opaque = std::get_if<Opaque>(&plan.source);
+  return !reduced && (std::holds_alternative<ViewScan>(plan.source) || (opaque && opaque->endless));
 }
 
 partition::TableId colocated_with(const Lookup& lookup) {

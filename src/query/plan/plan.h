@@ -49,6 +49,21 @@ struct Shared {
   size_t depth;  // Of the plans inside one another there.
 };
 
+// WITH RECURSIVE: the rows of `start`, and then those that `step` makes of the latest ones, until it makes none.
+struct Recursion {
+  uint32_t number;  // Within the statement.
+  std::string name;
+  Subplan start;
+  Subplan step;
+  bool drops_repeats;
+};
+
+// Inside that step: those latest rows.
+struct LatestRows {
+  uint32_t number;
+  std::string name;
+};
+
 // Rows that the planner knows nothing about, such as a system view's.
 struct Opaque {
   std::string label;
@@ -57,7 +72,7 @@ struct Opaque {
   std::shared_ptr<const catalog::ReferenceTable> reference_table;  // If the rows are such a table's.
 };
 
-using Source = std::variant<TableScan, ViewScan, Values, Series, Append, Shared, Opaque>;
+using Source = std::variant<TableScan, ViewScan, Values, Series, Append, Shared, Recursion, LatestRows, Opaque>;
 
 struct Plan {
   // A subquery that is run first. Its one value replaces a parameter throughout the plan.
@@ -82,6 +97,8 @@ struct Plan {
 
 // Visits the plans directly inside `plan`.
 void for_each_subplan(Plan& plan, const std::function<void(Plan&)>& visit);
+// Visits `plan` and then all the plans inside it, but for shared WITH queries.
+void for_each_plan(Plan& plan, const std::function<void(Plan&)>& visit);
 // Visits `plan` and all the plans inside it, each after those inside it, and each shared WITH query once. The
 // visitor may replace a plan's source.
 void for_each_source(Plan& plan, const std::function<void(Plan&)>& visit);
@@ -90,6 +107,9 @@ void for_each_expr(Plan& plan, const ExprVisitor& visit);
 
 // Each stream table, as often as the plan reads its records, or those set aside, or one of its views.
 std::multiset<partition::TableId> tables_read(Plan& plan);
+
+// Whether a plan may give more rows than should be held in memory.
+bool is_large(const Plan& plan);
 
 // The table that a lookup's dimension is colocated with, or zero. Only for the coordinator, as is the next.
 partition::TableId colocated_with(const Lookup& lookup);

@@ -151,7 +151,8 @@ class SqlCall {
   Task<> write_rows(Execution& execution) {
     const auto writer =
         std::make_shared<const format::RowWriter>(format::RowWriter::json_arrays(execution.columns()));
-    std::string_view comma;
+    if (rows_max_ < INT64_MAX) execution.limit_rows(rows_max_ + 1);  // One more tells that there are more.
+    uint64_t given = 0;
     for (uint64_t rows_left = rows_max_; !has_more_;) {
       std::optional<Batch> batch = co_await watched(execution.next());
       if (!batch) break;
@@ -159,11 +160,11 @@ class SqlCall {
       if (has_more_) batch = batch->slice(0, rows_left);
       if (batch->rows == 0) break;
       rows_left -= batch->rows;
-      const size_t step = rows_to_encode(*batch);
-      for (size_t row = 0; row < batch->rows; row += step) {
-        body_.out().append(std::exchange(comma, ","));
-        co_await encode_rows(call_.services.runtime, writer,
-                             batch->slice(row, std::min(batch->rows, row + step)), body_.out());
+      while (batch->rows > 0) {
+        const size_t count = rows_to_encode(call_.services.runtime, *batch, given);
+        if (std::exchange(given, given + count) > 0) body_.out().append(",");
+        co_await encode_rows(call_.services.runtime, execution, writer, batch->slice(0, count), body_.out(), ",");
+        batch = batch->slice(count, batch->rows);
         co_await body_.send_if_large();
       }
     }

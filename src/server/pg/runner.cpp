@@ -78,13 +78,13 @@ Task<> Runner::send_rows(Portal& portal, size_t rows_max) {
     if (portal.unsent.rows == 0) portal.unsent = (co_await guarded(execution.next())).value_or(Batch());
     if (rows_max < portal.unsent.rows && !portal.memory_of_rows)
       portal.memory_of_rows = session_.memory().hold_unread(portal.unsent.memory_bytes());
-    const size_t count = std::min(rows_max, rows_to_encode(portal.unsent));
+    const size_t count = std::min(rows_max, rows_to_encode(runtime_, portal.unsent, portal.rows_sent));
     const size_t written_at = out.size();
     portal.ended = count == 0;
     if (portal.ended) {
       encoder->write_end(out);
     } else {
-      co_await encode_rows(runtime_, encoder, portal.take(count), out);
+      co_await encode_rows(runtime_, execution, encoder, portal.take(count), out);
       rows_max -= count;
     }
     if (first) encoder->join_binary_header(out, written_at);

@@ -1,5 +1,7 @@
 #include "query/exec/core/admission.h"
 
+#include "base/stoppable.h"
+
 namespace millrace::query {
 namespace {
 
@@ -7,8 +9,10 @@ namespace {
 constexpr Duration kCheapTime = 20ms;
 // Handing a job over takes time too, and one that waits for the disk takes a worker.
 constexpr Duration kJobTimeMin = 200us;
-// A job that is slow or stuck gives up its turn, so that it holds up no other.
-constexpr Duration kJobTurnMax = 50ms;
+// A job that is slow or stuck gives up its turn, so that it holds up no other. By then, a dear query's has
+// left its worker's place too.
+constexpr Duration kCheapTurnMax = 25ms;
+constexpr Duration kDearTurnMax = 300ms;
 
 }  // namespace
 
@@ -17,7 +21,9 @@ Admission::Admission(Runtime& runtime)
       waiting_(runtime.metrics()["queries_waiting"]),
       queries_(runtime, kRunningMax, kRunningMax / 2, waiting_),
       trials_(runtime, kTrialsMax, 0, waiting_),
-      jobs_(runtime, runtime.worker_count() + 1, 0, runtime.metrics()["query_jobs_waiting"]) {}
+      cheap_jobs_(runtime, runtime.worker_count(), kCheapTurnMax, runtime.metrics()["query_jobs_waiting"]),
+      // One more, so that a worker has a job while the loop hands out its next.
+      dear_jobs_(runtime, runtime.worker_count() + 1, kDearTurnMax, runtime.metrics()["query_jobs_waiting"]) {}
 
 void Admission::check_room() const {
   if (waiting_ >= static_cast<int64_t>(kWaitingMax))
@@ -34,19 +40,17 @@ Task<Admission::Turn> Admission::enter_trial(std::string user) {
   return trials_.enter(std::move(user));
 }
 
-Task<Admission::Turn> Admission::enter_job(MemoryPtr query) {
-  if (query->time_taken < kCheapTime) co_return nullptr;
-  struct Lapsing {
-    Turn turn;
-    Timer timer;
-  };
-  const auto held = std::make_shared<Lapsing>(co_await jobs_.enter(query->allowance().user));
-  held->timer = runtime_.after(kJobTurnMax, [&turn = held->turn] { turn.reset(); });
-  co_return held;
-}
-
-void Admission::charge(QueryMemory& query, Duration processor_time) {
-  query.time_taken += std::max(processor_time, kJobTimeMin);
+Task<Duration> Admission::run_job(MemoryPtr query, std::function<void()> work) {
+  JobQueue& queue = query->time_taken < kCheapTime ? cheap_jobs_ : dear_jobs_;
+  const auto turn = co_await queue.enter(query->allowance().user, query->time_taken);
+  const Duration took = co_await offload_stoppable(runtime_, Priority::kScan, [work = std::move(work)] {
+    const Duration before = processor_time();
+    work();
+    return processor_time() - before;
+  });
+  turn->charge(took);
+  query->time_taken += std::max(took, kJobTimeMin);
+  co_return took;
 }
 
 }  // namespace millrace::query

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "query/exec/core/fair_queue.h"
+#include "query/exec/core/job_queue.h"
 #include "query/exec/core/memory.h"
 
 namespace millrace::query {
@@ -25,10 +26,10 @@ class Admission {
   Task<Turn> enter(std::string user);
   Task<Turn> enter_trial(std::string user);
 
-  // For each job that any query gives this node's workers. Those of dear queries wait here, and not in the
-  // workers' queue, where they would be ahead of a cheap one's.
-  Task<Turn> enter_job(MemoryPtr query);
-  static void charge(QueryMemory& query, Duration processor_time);
+  // Runs a job of any query on one of this node's workers, as offload_stoppable() would. Jobs wait here, and
+  // not in the workers' queue. Cheap and dear queries have places of their own, so neither wait for the others.
+  // Returns the job's processor time, which is added to QueryMemory::time_taken and to the user's share.
+  Task<Duration> run_job(MemoryPtr query, std::function<void()> work);
 
  private:
   void check_room() const;
@@ -37,7 +38,8 @@ class Admission {
   Metrics::Value& waiting_;
   FairQueue queries_;
   FairQueue trials_;
-  FairQueue jobs_;
+  JobQueue cheap_jobs_;
+  JobQueue dear_jobs_;
 };
 
 }  // namespace millrace::query

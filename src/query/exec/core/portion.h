@@ -17,7 +17,7 @@ struct Portion {
   };
 
   partition::PartitionId partition = 0;
-  std::vector<lsm::Part> parts;           // Newest first.
+  std::vector<lsm::Part> parts;           // Newest first, unless the oldest records are wanted.
   lsm::Local<partition::Snapshot> aside;  // Instead, for the rows set aside, which are not divided.
   std::optional<Keys> keys;
   std::vector<Bytes> pages;  // More records, which the leader has read for a follower that lacks them.

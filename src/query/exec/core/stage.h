@@ -14,6 +14,11 @@ namespace millrace::query {
 // The most rows that a stage makes in one step.
 inline constexpr size_t kStepRows = 8192;
 
+// A table with so many groups still fits a core's own cache. It is less for a query that has little memory.
+inline size_t cached_groups_max(const QueryMemory& memory) {
+  return std::clamp<size_t>(memory.work_bytes() >> 12, 16, size_t{1} << 15);
+}
+
 // Rows of a batch. A filter passes on its choice, so that only the columns still needed are copied.
 struct Chunk {
   Batch batch;
@@ -41,6 +46,9 @@ class Stage {
   virtual size_t memory_bytes() const { return 0; }
   // Of a sort with a limit: the worst value of its first key that can still matter, once that is known.
   virtual const Column* cutoff() const { return nullptr; }
+  // Of a sort that keeps one row for each key: the keys so far, then a bigint that each one's row is at least
+  // as good as in the next ordering key.
+  virtual std::optional<Batch> front_runners() const { return std::nullopt; }
 };
 
 // Where a stage spills.
@@ -60,6 +68,8 @@ std::unique_ptr<Stage> make_stage(const Lookup& lookup, const partition::Dimensi
 const partition::Dimension& dimension_of(const Lookup& lookup, const partition::Dimensions* partition);
 std::unique_ptr<Stage> make_stage(const Distinct& distinct, std::span<const Type> input, const Room& room);
 std::unique_ptr<Stage> make_stage(const Aggregate& aggregate, const Room& room);
+// What the one above gives for a partial aggregate.
+std::unique_ptr<Stage> make_partial_stage(const Aggregate& aggregate, const Room& room);
 std::unique_ptr<Stage> make_stage(const Sort& sort, std::span<const Type> input, const Room& room);
 // For a join that has right_rows, and for one that has right_pages.
 std::unique_ptr<Stage> make_stage(const Join& join, std::span<const Type> input);

@@ -1,6 +1,7 @@
 #include "query/exec/operators/distinct_on_filter.h"
 
 #include "column/flags.h"
+#include "expr/columns.h"
 
 namespace millrace::query {
 
@@ -12,6 +13,15 @@ void FrontRunners::rank(const Column& values) {
   });
   for (const uint32_t row : flagged_rows(values.nulls))
     ranks_[row] = order_.nulls_first ? INT64_MIN : INT64_MAX;
+}
+
+Batch FrontRunners::best() const {
+  Batch best = groups_.keys();
+  const auto value = [ranks = best_.data(), flip = order_.descending ? int64_t{-1} : 0](size_t group) {
+    return ranks[group] ^ flip;
+  };
+  best.columns.push_back({expr::kBigint, expr::generate<int64_t>(best.rows, value)});
+  return best;
 }
 
 Rows FrontRunners::choose(const Chunk& input) {

@@ -23,6 +23,8 @@ class FrontRunners {
         groups_(types_of_values(distinct_keys(sort))) {}
 
   Rows choose(const Chunk& input);
+  // See Stage::front_runners().
+  Batch best() const;
   size_t memory_bytes() const { return groups_.memory_bytes() + best_.capacity() * sizeof(int64_t); }
 
  private:

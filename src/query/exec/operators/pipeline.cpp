@@ -9,11 +9,15 @@ constexpr size_t kLightBytes = 32 << 10;
 
 size_t weight_of(const Batch& batch) { return batch.rows + batch.memory_bytes(); }
 
-// Any call may be slow, even on one row.
-bool only_moves_values(const Op& op) {
-  const auto* project = std::get_if<Project>(&op);
-  if (!project) return std::holds_alternative<Limit>(op);
-  return std::ranges::all_of(project->values, [](const Expr& value) { return value.args.empty(); });
+// How much input an operator can take in next to no time. Any call may be slow, even on one row.
+size_t light_weight_max(const Op& op, const QueryMemory& memory) {
+  const auto is_plain = [](const Expr& value) { return value.args.empty(); };
+  if (const auto* project = std::get_if<Project>(&op))
+    return std::ranges::all_of(project->values, is_plain) ? kLightBytes : 0;
+  // The loop must not spill.
+  if (const auto* sort = std::get_if<Sort>(&op); sort && !memory.is_crowded_by(4 * kLightBytes))
+    return std::ranges::all_of(sort->keys, is_plain, &Order::value) ? kLightBytes / 8 : 0;
+  return std::holds_alternative<Limit>(op) ? kLightBytes : 0;
 }
 
 bool needs_whole_batches(const Op& op) {
@@ -32,7 +36,7 @@ Sort sort_for(const Window& window) {
 
 Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input, const MemoryPtr& memory,
                    const partition::Dimensions* partition)
-    : only_moves_values_(std::ranges::all_of(ops, only_moves_values)), holding_(memory) {
+    : light_weight_max_(kLightBytes), holding_(memory) {
   const Room room{memory};
   const Overloaded stage_for{
       [&](const Aggregate& groups) { return make_stage(groups, room); },
@@ -54,6 +58,7 @@ Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input, const Memor
     stages_.push_back(std::visit(stage_for, op));
   };
   for (const Op& op : ops) {
+    light_weight_max_ = std::min(light_weight_max_, light_weight_max(op, *memory));
     if (const auto* window = std::get_if<Window>(&op)) {
       if (const Sort sort = sort_for(*window); !sort.keys.empty()) add(sort);
     }
@@ -63,7 +68,7 @@ Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input, const Memor
   }
 }
 
-bool Pipeline::is_light() const { return only_moves_values_ && weight_ <= kLightBytes; }
+bool Pipeline::is_light() const { return weight_ < light_weight_max_; }
 
 void Pipeline::feed(std::optional<Batch> input) {
   needs_input_ = false;

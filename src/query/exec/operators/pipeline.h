@@ -47,21 +47,16 @@ class Jobs {
   // Calls `job(work, steps)` on a worker. It returns an optional, and stops early if it has a value.
   template <class Job>
   Task<std::invoke_result_t<Job, Work&, size_t>> run(Job job) {
-    const Admission::Turn turn = co_await admission_.enter_job(query_);
     has_run_ = running_ = true;
     const Instant started = runtime_.now();
-    auto [result, took] =
-        co_await offload_stoppable(runtime_, Priority::kScan, [work = work_, job, steps = size_.steps()] {
-          const Duration before = processor_time();
-          auto outcome = job(*work, steps);
-          return std::pair(std::move(outcome), processor_time() - before);
-        });
-    Admission::charge(*query_, took);
+    const auto result = std::make_shared<std::invoke_result_t<Job, Work&, size_t>>();
+    const Duration took = co_await admission_.run_job(
+        query_, [result, work = work_, job, steps = size_.steps()] { *result = job(*work, steps); });
     running_ = false;
     const Duration lasted = runtime_.now() - started;
     effort_ = std::max(took, lasted / kWaitShare);
-    if (!result) size_.note_duration(lasted);
-    co_return result;
+    if (!*result) size_.note_duration(lasted);
+    co_return std::move(*result);
   }
 
  private:
@@ -92,6 +87,7 @@ class Pipeline {
 
   // The last stage's.
   const Column* cutoff() const { return stages_.back()->cutoff(); }
+  std::optional<Batch> front_runners(size_t op) const { return stages_[stage_of_op_[op]]->front_runners(); }
 
   // Only if it needs input. Nothing marks the end. The work is left to step().
   void feed(std::optional<Batch> input);
@@ -111,7 +107,7 @@ class Pipeline {
   size_t finished_ = 0;  // The stages before this have had all their input.
   bool needs_input_ = false;
   bool ended_ = false;
-  bool only_moves_values_;
+  size_t light_weight_max_;
   size_t weight_ = 0;  // Of all input so far.
   Holding holding_;
 };

@@ -53,6 +53,7 @@ class FragmentWorker {
       step();
       if (has_had_its_turn()) break;
     }
+    if (whole_page_) return std::exchange(whole_page_, std::nullopt);
     if (page_.size() == 0 || !(ended_ || page_is_full())) return std::nullopt;
     return to_bytes(std::exchange(page_, BatchBuilder(types_)).view());
   }
@@ -70,7 +71,12 @@ class FragmentWorker {
     } else if (pipeline_->needs_input()) {
       read();
     } else if (const std::optional<Batch> output = pipeline_->step()) {
-      page_.append(*output);
+      // Copying this many groups once more would gain nothing.
+      if (page_.size() == 0 && is_partial_ && output->memory_bytes() >= work_->page_bytes_max() / 8) {
+        whole_page_ = to_bytes(*output);
+      } else {
+        page_.append(*output);
+      }
       work_->note_result(output->rows);
     }
   }
@@ -111,6 +117,9 @@ class FragmentWorker {
   void read() {
     if (!reader_ && (fragment_.per_partition || !open_next_portion())) return pipeline_->feed(std::nullopt);
     if (fragment_.race) follow_race();
+    if (keeps_latest_ && reader_->is_between_parts()) {
+      if (const std::optional<Batch> found = pipeline_->front_runners(*keeps_latest_)) reader_->stop_seeking(*found);
+    }
     if (advance_summaries()) return;
     std::optional<Batch> batch = reader_->next();
     if (!batch) return reader_.reset();
@@ -133,12 +142,16 @@ class FragmentWorker {
     if (!portion) return false;
     partition_ = portion->partition;
     if (!work_->dimensions.empty()) dimensions_ = work_->dimensions.at(partition_);
-    reader_.emplace(fragment_, *work_->table, std::move(*portion), work_->memory, lanes_);
+    if (!sieve_) {
+      sieve_ = sieve_for(fragment_);
+      keeps_latest_ = op_that_keeps_latest(fragment_, work_->table);
+    }
+    reader_.emplace(fragment_, *work_->table, std::move(*portion), work_->memory, lanes_, *sieve_);
     return true;
   }
 
   bool page_is_full() const {
-    return page_.size() >= kPageRowsMax ||
+    return whole_page_ || page_.size() >= kPageRowsMax ||
            (page_.size() > 0 && page_.memory_bytes() >= work_->page_bytes_max());
   }
 
@@ -155,6 +168,10 @@ class FragmentWorker {
   std::optional<Pipeline> pipeline_;
   std::optional<SummaryLine> summaries_;  // For that pipeline, once it has met a component.
   BatchBuilder page_;
+  std::optional<Bytes> whole_page_;  // Instead.
+  bool is_partial_ = types_ == std::vector{expr::kBytes};
+  std::optional<lsm::Sieve> sieve_;
+  std::optional<size_t> keeps_latest_;  // See op_that_keeps_latest().
   bool ended_ = false;
 };
 

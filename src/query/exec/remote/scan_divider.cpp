@@ -77,6 +77,11 @@ Round ScanDivider::next(uint64_t result_bytes) {
   rows_ = rows;
   const size_t nodes = !may_end_soon && rows >= kHelpedPortionsMin * portion_rows_min_ ? helpers_ + 1 : 1;
   round.portions = keeps_keys_together ? by_key(taken, nodes) : by_part(taken, nodes);
+  if (fragment_.race && fragment_.race->column == work_->table->event_time && !fragment_.race->descending &&
+      !keeps_keys_together) {
+    std::ranges::reverse(round.portions);
+    for (Portion& portion : round.portions) std::ranges::reverse(portion.parts);
+  }
   round.wants_helpers = nodes > 1 && round.portions.size() > work_->lanes;
   round.is_last = stretches_.empty();
   return round;

@@ -115,7 +115,7 @@ class Shuffle {
     if (answered_.empty()) co_return;
     const auto shards = std::make_shared<Shards>(*fragment_.shuffle, run_.memory);
     for (const Bytes& page : std::exchange(answered_, {})) {
-      co_await offload(engine_.runtime(), Priority::kScan,
+      co_await engine_.admission.run_job(run_.memory,
                        [shards, page] { shards->add(from_bytes<Batch>(page)); });
     }
     const Shelved place{engine_.rpc.self(), engine_.runtime().random()};

@@ -23,6 +23,7 @@ Task<std::unique_ptr<Stream>> open_shuffle(Run& run, Fragment fragment,
                                            std::function<std::vector<Op>()> take_shard_ops);
 
 std::unique_ptr<Stream> open_shared(Run& run, const Shared& shared);
+std::unique_ptr<Stream> open_recursion(Run& run, Recursion recursion);
 
 // Gives the windows in order: the view's columns, then window_status and missing_feeds.
 std::unique_ptr<Stream> open_view(Run& run, window::ReadRequest request);
@@ -40,7 +41,7 @@ std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest req
 std::unique_ptr<Stream> open_seeking_lookup(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types,
                                             Lookup lookup);
 
-// Runs a join's right side once for each distinct value of its correlations.
+// Runs a join's right side for the distinct values of its correlations, many at a time if it can.
 std::unique_ptr<Stream> open_correlated_join(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types,
                                              Join join);
 

@@ -1,0 +1,33 @@
+-- Correlated subqueries with an equality, which run for many outer values at once.
+CREATE TABLE cmd (id int, ts timestamptz, n int, rate numeric, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', partitions = 3);
+INSERT INTO cmd SELECT i % 9, timestamptz '2026-01-01' + i * interval '10 s', nullif(i % 4, 3), CASE WHEN i % 2 = 0 THEN 1.0 ELSE 1.00 END
+  FROM generate_series(1, 12) i;
+CREATE TABLE ack (id bigint, ts timestamptz, v int, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', partitions = 2);
+INSERT INTO ack SELECT i % 7, timestamptz '2026-01-01' + i * interval '4 s', nullif(i % 5, 4) FROM generate_series(1, 40) i;
+CREATE TABLE limits (id int, most int);
+INSERT INTO limits VALUES (1, 0), (1, 2), (2, 1), (3, NULL), (NULL, 9);
+
+SELECT id, n FROM cmd c WHERE NOT EXISTS (SELECT 1 FROM ack a WHERE a.id = c.id AND a.ts BETWEEN c.ts AND c.ts + interval '12 s') ORDER BY ts;
+SELECT id, EXISTS (SELECT FROM limits l WHERE l.id = c.id AND most >= c.n) FROM cmd c WHERE id < 4 ORDER BY ts;
+SELECT id, (SELECT count(*) || '/' || coalesce(sum(v + c.n), -1) FROM ack a WHERE a.id = c.id AND a.ts > c.ts) FROM cmd c ORDER BY ts;
+SELECT id, n IN (SELECT v FROM ack a WHERE a.id = c.id AND a.ts < c.ts), n > ALL (SELECT v FROM ack a WHERE a.id = c.id) FROM cmd c ORDER BY ts;
+SELECT c.id, last.v FROM cmd c LEFT JOIN LATERAL (SELECT v FROM ack a WHERE a.id = c.id AND a.ts <= c.ts ORDER BY ts DESC LIMIT 1) last ON true ORDER BY ts;
+SELECT c.id, last.* FROM cmd c, LATERAL (SELECT v, c.rate FROM ack a WHERE a.id = c.id ORDER BY ts DESC LIMIT 1) last ORDER BY ts;
+SELECT c.id, string_agg(v::text, ',' ORDER BY x.ts) FROM cmd c,
+  LATERAL (SELECT * FROM ack a WHERE a.id = c.id ORDER BY ts DESC LIMIT 2 OFFSET 1) x GROUP BY c.ts, c.id ORDER BY c.ts;
+SELECT c.id, sum(x.k * x.place) FROM cmd c, LATERAL (SELECT count(*) k, rank() OVER (ORDER BY v % 2) place FROM ack a
+  WHERE a.id = c.id GROUP BY v % 2 HAVING count(*) > c.n) x GROUP BY c.ts, c.id ORDER BY c.ts;
+SELECT id, (SELECT max(v) FROM (SELECT v FROM ack a WHERE a.id = c.id AND v <> c.n UNION ALL SELECT most * 10 FROM limits l WHERE l.id = c.id) u)
+  FROM cmd c ORDER BY ts;
+SELECT id, (SELECT count(*) FROM ack a WHERE a.id = c.id AND EXISTS (SELECT FROM limits l WHERE l.most = a.v AND l.id <> c.id)) FROM cmd c ORDER BY ts;
+SELECT id, (SELECT count(*) FROM ack a JOIN limits l ON l.most = a.v WHERE l.id = c.id AND a.ts > c.ts) FROM cmd c WHERE id < 4 ORDER BY ts;
+
+-- Only the rows that an outer value reaches can fail.
+SELECT id, (SELECT v FROM ack a WHERE a.id = c.id AND a.ts > c.ts) FROM cmd c;
+SELECT sum((SELECT min(12 / (a.id - 6)) FROM ack a WHERE a.id = c.id AND a.ts > c.ts)) FROM cmd c WHERE id < 6;
+SELECT sum((SELECT min(12 / (a.id - 5)) FROM ack a WHERE a.id = c.id AND a.ts > c.ts)) FROM cmd c WHERE id < 6;
+SELECT sum(CASE WHEN n > 0 THEN (SELECT count(*) FROM ack a WHERE a.id = c.id AND v < 4 / c.n) END) FROM cmd c;
+
+-- The first row of each key.
+SELECT id, v FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY ts DESC) place FROM ack) a WHERE place = 1 AND v > 0 ORDER BY id;
+SELECT count(*), sum(v) FROM (SELECT DISTINCT ON (id) v FROM ack WHERE id IN (1, 2, 8) ORDER BY id, ts DESC) a;
