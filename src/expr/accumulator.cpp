@@ -16,7 +16,8 @@ Mapping mapping_of(RowSpan groups, Selection from_groups, size_t from_size) {
 }
 
 std::vector<Expr> inputs_of(const State& state) {
-  if (state.kind != State::Kind::kSum || state.distinct || state.inputs[0].type != kNumeric) return state.inputs;
+  if (state.kind != State::Kind::kSum || state.distinct || state.inputs[0].type != kNumeric)
+    return state.inputs;
   return {make_call(std::string(kUnprinted), kNumeric, state.inputs)};
 }
 
@@ -76,8 +77,8 @@ struct Accumulator::Plan {
 };
 
 Accumulator::Accumulator(const State& state)
-    : Accumulator(
-          std::make_shared<Plan>(state, Projection(inputs_of(state)), std::optional<Evaluator>(state.filter))) {}
+    : Accumulator(std::make_shared<Plan>(state, Projection(inputs_of(state)),
+                                         std::optional<Evaluator>(state.filter))) {}
 Accumulator::Accumulator(std::shared_ptr<const Plan> plan)
     : plan_(std::move(plan)), cells_(make_cells(state())) {}
 Accumulator::Accumulator(const Accumulator& other) : Accumulator(other.plan_) {

@@ -155,7 +155,8 @@ class Planner {
   Expr by_key() {
     refuse_until_finalized(call_.name);
     if (call_.args.size() != 2) refuse();
-    if (call_.args[1].type == kJsonb) throw Error(sqlstate::kUnsupported, "ordering jsonb values is not supported");
+    if (call_.args[1].type == kJsonb)
+      throw Error(sqlstate::kUnsupported, "ordering jsonb values is not supported");
     call_.distinct = false;
     const auto typed = [](const Expr& value) { return convert(value, value.type); };
     return state(kKind, {typed(call_.args[0]), typed(call_.args[1]), null(kBoolean)});
@@ -164,7 +165,8 @@ class Planner {
   Expr mode() {
     refuse_until_finalized("mode()");
     if (!call_.args.empty() || call_.order.size() != 1 || call_.distinct) refuse();
-    return state(Kind::kPercentileDisc, {convert(call_.order[0], call_.order[0].type), boolean(call_.descending)});
+    return state(Kind::kPercentileDisc,
+                 {convert(call_.order[0], call_.order[0].type), boolean(call_.descending)});
   }
 
   Expr approx_count_distinct() {
@@ -449,9 +451,9 @@ std::string to_sql(const State& state, std::span<const std::string> names) {
   std::string_view name = is_mode(state) ? "mode" : kNames[static_cast<size_t>(state.kind)];
   if (picks_by_key(state)) name = state.kind == Kind::kFirst ? "min_by" : "max_by";
   std::string inputs;
-  for (const Expr& input : std::span(state.inputs).first(state.inputs.size() - (picks_by_key(state) ? 1 : 0))) inputs += (inputs.empty() ? "" : ", ") + to_sql(input, names);
-  return fmt::format("{}({}{}){}", name, state.distinct ? "DISTINCT " : "",
-                     inputs.empty() ? "*" : inputs,
+  for (const Expr& input : std::span(state.inputs).first(state.inputs.size() - (picks_by_key(state) ? 1 : 0)))
+    inputs += (inputs.empty() ? "" : ", ") + to_sql(input, names);
+  return fmt::format("{}({}{}){}", name, state.distinct ? "DISTINCT " : "", inputs.empty() ? "*" : inputs,
                      state.filter ? fmt::format(" FILTER (WHERE {})", to_sql(*state.filter, names)) : "");
 }
 

@@ -145,7 +145,8 @@ Decimal exp(const Decimal& value) {
 
 Decimal ln(const Decimal& value) {
   if (const std::optional<QuickLogarithm> quick = quick_ln(value)) {
-    if (std::optional<Decimal> result = quick->value.rounded(result_scale(quick->weight, value.scale))) return std::move(*result);
+    if (std::optional<Decimal> result = quick->value.rounded(result_scale(quick->weight, value.scale)))
+      return std::move(*result);
   }
   const int scale = result_scale(logarithm_weight(value), value.scale);
   return ln_to(value, scale + kSpareDigits).rounded(scale);
@@ -153,9 +154,11 @@ Decimal ln(const Decimal& value) {
 
 Decimal log(const Decimal& base, const Decimal& value) {
   // A base near 1 would magnify the error.
-  if (const auto divisor = quick_ln(base), dividend = quick_ln(value); divisor && dividend && std::fabs(divisor->value.high) > 0.5) {
+  if (const auto divisor = quick_ln(base), dividend = quick_ln(value);
+      divisor && dividend && std::fabs(divisor->value.high) > 0.5) {
     const int scale = result_scale(dividend->weight - divisor->weight, std::max(base.scale, value.scale));
-    if (std::optional<Decimal> result = (dividend->value / divisor->value).rounded(scale)) return std::move(*result);
+    if (std::optional<Decimal> result = (dividend->value / divisor->value).rounded(scale))
+      return std::move(*result);
   }
   const int base_weight = logarithm_weight(base);
   const int weight = logarithm_weight(value) - base_weight;

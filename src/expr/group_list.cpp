@@ -56,7 +56,8 @@ void GroupPile::add(const Batch& keys, std::span<const Accumulator> states, RowS
 GroupList GroupPile::take() {
   GroupList list{{.rows = std::exchange(size_, 0)}};
   for (Key& key : keys_) {
-    list.keys.columns.push_back({key.type, key.values.share(), key.nulls.share(), {key.offsets.share(), key.chars.share()}});
+    list.keys.columns.push_back(
+        {key.type, key.values.share(), key.nulls.share(), {key.offsets.share(), key.chars.share()}});
     key = {key.type};
   }
   for (Accumulator& state : states_) list.states.push_back(std::exchange(state, state.take({})));
@@ -67,7 +68,8 @@ void GroupPile::Key::add(const Column& from, RowSpan rows, size_t earlier) {
   if (!from.nulls.empty() || !nulls.empty()) {
     const size_t missing = earlier + rows.size() - nulls.size();
     std::memset(nulls.extend(missing), 0, missing);
-    for (size_t i = 0; !from.nulls.empty() && i < rows.size(); ++i) nulls.data()[earlier + i] = from.nulls.data()[rows[i]];
+    for (size_t i = 0; !from.nulls.empty() && i < rows.size(); ++i)
+      nulls.data()[earlier + i] = from.nulls.data()[rows[i]];
   }
   if (type.layout() == Layout::kString) return add_strings(from, rows);
   with_slot_type(type.layout(), [&]<class T>(T) {
@@ -93,7 +95,8 @@ void GroupPile::Key::add_strings(const Column& from, RowSpan rows) {
     if (copy.from != codes[row] && !from.is_null(row)) {
       copy = {codes[row], entries()};
       chars.append(from.strings[copy.from]);
-      if (chars.size() > UINT32_MAX) throw Error(sqlstate::kLimitExceeded, "a column holds more than 4 GiB of text");
+      if (chars.size() > UINT32_MAX)
+        throw Error(sqlstate::kLimitExceeded, "a column holds more than 4 GiB of text");
       offsets.put(static_cast<uint32_t>(chars.size()));
     }
     *to++ = from.is_null(row) ? 0 : copy.to;

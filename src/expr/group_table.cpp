@@ -169,7 +169,8 @@ class GroupTable::Impl {
         prepare(words, begin, rows, chunk);
       }
       // If most keys so far were new, the rest of the batch probably is too.
-      if (begin == kChunkRows && mode_ >= Mode::kPacked && 2 * added.size() > kChunkRows) reserve_slots(size_ + (keys.rows - begin) / 2);
+      if (begin == kChunkRows && mode_ >= Mode::kPacked && 2 * added.size() > kChunkRows)
+        reserve_slots(size_ + (keys.rows - begin) / 2);
       const size_t exceptions = assign_chunk(chunk, rows, &groups[begin], [&](size_t row) {
         added.push_back(static_cast<uint32_t>(begin + row));
       });
@@ -382,7 +383,8 @@ class GroupTable::Impl {
     }
     slots_[place] = {chunk.keys[row], group};
     if (mode_ == Mode::kWide) {
-      if (wide_keys_.size() < size_ * width_) wide_keys_.resize((size_ + std::min(size_ / 4, kChunkRows)) * width_);
+      if (wide_keys_.size() < size_ * width_)
+        wide_keys_.resize((size_ + std::min(size_ / 4, kChunkRows)) * width_);
 #pragma clang loop vectorize(disable) unroll(disable)
       for (size_t i = 0; i < width_; ++i) wide_keys_[group * width_ + i] = chunk.wide[row * width_ + i];
     }

@@ -55,7 +55,8 @@ TwoDoubles operator/(TwoDoubles a, TwoDoubles b) {
 
 std::optional<TwoDoubles> TwoDoubles::of(const Decimal& value) {
   const auto& limbs = value.digits.backend();
-  if (value.scale > kDigitsMax || limbs.size() > 1 || limbs.limbs()[0] >= kPowersOfTen[kDigitsMax]) return std::nullopt;
+  if (value.scale > kDigitsMax || limbs.size() > 1 || limbs.limbs()[0] >= kPowersOfTen[kDigitsMax])
+    return std::nullopt;
   const int64_t digits = static_cast<int64_t>(limbs.limbs()[0]) * value.sign();
   const auto high = static_cast<double>(digits);
   return TwoDoubles{high, static_cast<double>(digits - static_cast<int64_t>(high))} /
@@ -80,9 +81,12 @@ TwoDoubles exp(TwoDoubles value) {
   const TwoDoubles rest = value + kLn2 * TwoDoubles{-static_cast<double>(count) / kSteps};
   // That is below 0.0014, so from the third power on one double is exact enough.
   const double x = rest.high;
-  const double tail = x * x * x * (1.0 / 6 + x * (1.0 / 24 + x * (1.0 / 120 + x * (1.0 / 720 + x * (1.0 / 5040 + x / 40'320)))));
+  const double tail =
+      x * x * x *
+      (1.0 / 6 + x * (1.0 / 24 + x * (1.0 / 120 + x * (1.0 / 720 + x * (1.0 / 5040 + x / 40'320)))));
   const TwoDoubles square = rest * rest;
-  const TwoDoubles series = TwoDoubles{1} + (rest + (TwoDoubles{square.high / 2, square.low / 2} + TwoDoubles{tail}));
+  const TwoDoubles series =
+      TwoDoubles{1} + (rest + (TwoDoubles{square.high / 2, square.low / 2} + TwoDoubles{tail}));
   const TwoDoubles result = steps()[floor_modulo(count, kSteps)] * series;
   const double doubling = std::ldexp(1.0, floor_divide(count, kSteps));
   return {result.high * doubling, result.low * doubling};

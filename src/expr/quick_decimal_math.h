@@ -1,5 +1,5 @@
-// Roots, logarithms and exponentials of numerics with few digits, in the processor's own arithmetic. Each gives
-// nothing unless its result is sure to be the exact one, rounded.
+// Roots, logarithms and exponentials of numerics with few digits, in the processor's own arithmetic. Each
+// gives nothing unless its result is sure to be the exact one, rounded.
 #pragma once
 
 #include "expr/decimal.h"

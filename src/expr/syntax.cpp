@@ -174,9 +174,16 @@ constexpr Syntax kSyntax[] = {
      }},
     {"concat", 1, 100, build_concat},
     {"concat_ws", 2, 100, build_concat_ws},
-    {"jsonb_build_object", 0, 100, [](Args args, const Context& context) { return build_jsonb("jsonb_build_object", std::move(args), context); }},
-    {"jsonb_build_array", 0, 100, [](Args args, const Context& context) { return build_jsonb("jsonb_build_array", std::move(args), context); }},
-    {"to_jsonb", 1, 1, [](Args args, const Context& context) { return build_jsonb("to_jsonb", std::move(args), context); }},
+    {"jsonb_build_object", 0, 100,
+     [](Args args, const Context& context) {
+       return build_jsonb("jsonb_build_object", std::move(args), context);
+     }},
+    {"jsonb_build_array", 0, 100,
+     [](Args args, const Context& context) {
+       return build_jsonb("jsonb_build_array", std::move(args), context);
+     }},
+    {"to_jsonb", 1, 1,
+     [](Args args, const Context& context) { return build_jsonb("to_jsonb", std::move(args), context); }},
     {"pg_typeof", 1, 1,
      [](Args args, const Context&) {
        return text(args[0].untyped ? "unknown" : Type{args[0].type.id}.name());

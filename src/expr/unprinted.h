@@ -1,5 +1,5 @@
-// Unconstrained numerics are held as text. Between two steps that know of this, one with at most 38 digits may
-// be held as an integer and its scale instead.
+// Unconstrained numerics are held as text. Between two steps that know of this, one with at most 38 digits
+// may be held as an integer and its scale instead.
 #pragma once
 
 #include "expr/decimal.h"
@@ -24,7 +24,9 @@ inline std::optional<SmallDecimal> read_either_form(std::string_view value) {
 }
 
 // Each of these is false if the result would have more than 38 digits.
-inline bool fits_small(Int128 digits) { return digits < kPowersOfTen[kFixedDigitsMax] && digits > -kPowersOfTen[kFixedDigitsMax]; }
+inline bool fits_small(Int128 digits) {
+  return digits < kPowersOfTen[kFixedDigitsMax] && digits > -kPowersOfTen[kFixedDigitsMax];
+}
 
 inline bool try_multiply(Int128& digits, Int128 factor) {
   if (digits != static_cast<int64_t>(digits) || factor != static_cast<int64_t>(factor)) {
@@ -44,8 +46,8 @@ inline bool try_rescale(SmallDecimal& value, int scale) {
 
 inline bool try_add(SmallDecimal& sum, SmallDecimal term) {
   const int scale = std::max(sum.scale, term.scale);
-  return try_rescale(sum, scale) && try_rescale(term, scale) && !__builtin_add_overflow(sum.digits, term.digits, &sum.digits) &&
-         fits_small(sum.digits);
+  return try_rescale(sum, scale) && try_rescale(term, scale) &&
+         !__builtin_add_overflow(sum.digits, term.digits, &sum.digits) && fits_small(sum.digits);
 }
 
 }  // namespace millrace::expr

@@ -194,7 +194,8 @@ class ComponentCursor final : public SievingCursor {
 
   void rule_out_blocks() {
     SummaryReader::Scope scope{reader_->info().extent};
-    for (size_t page = page_number_; has_summary() && seek(*root_, page, page_end_); ++page) scope.pages.push_back(page);
+    for (size_t page = page_number_; has_summary() && seek(*root_, page, page_end_); ++page)
+      scope.pages.push_back(page);
     ruled_out_ = SummaryReader::blocks_outside(*reader_, scan_->shape, scan_->spec.bounds, std::move(scope));
   }
 
@@ -204,7 +205,8 @@ class ComponentCursor final : public SievingCursor {
     const size_t blocks = std::exchange(blocks_read_, 0);
     size_t number = page_number_;
     if (!seek(*root_, number, page_end_)) return;
-    if (blocks < kPrefetchedBlocksMin || !ruled_out_->empty()) return reader_->prefetch(root_->locations[number]);
+    if (blocks < kPrefetchedBlocksMin || !ruled_out_->empty())
+      return reader_->prefetch(root_->locations[number]);
     const std::shared_ptr<const Index> page = reader_->page(*root_, number);
     for (size_t begin = 0, end; begin < page->size(); begin = end + 1) {
       for (end = begin; end < page->size() && is_of_interest(*page, end);) ++end;
@@ -230,7 +232,8 @@ class ComponentCursor final : public SievingCursor {
     if (summaries_ && (&index == root_.get() ? summaries_->has_answered(entry)
                                              : summaries_->has_answered(page_number_ - 1, entry)))
       return false;
-    if (ruled_out_ && (&index == root_.get() ? ruled_out_->has(entry) : ruled_out_->has(page_number_ - 1, entry)))
+    if (ruled_out_ &&
+        (&index == root_.get() ? ruled_out_->has(entry) : ruled_out_->has(page_number_ - 1, entry)))
       return false;
     return is_of_interest(index, entry);
   }

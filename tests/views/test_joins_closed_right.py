@@ -151,7 +151,8 @@ def test_a_join_beside_such_a_window_must_name_its_side(shared_cluster: Cluster,
 @pytest.mark.parametrize("replacement, above", [
     ("SELECT meter, ts FROM {t} JOIN AS_OF({t}_price, ts%s) USING (meter)",
      "SELECT ts FROM TUMBLE({t}_middle, ts, '1 hour', closed => 'right')"),
-    ("SELECT meter, ts FROM {t}_priced", "SELECT ts FROM TUMBLE({t}_middle, ts, '1 hour', closed => 'right')"),
+    ("SELECT meter, ts FROM {t}_priced",
+     "SELECT ts FROM TUMBLE({t}_middle, ts, '1 hour', closed => 'right')"),
     ("SELECT meter, ts FROM TUMBLE({t}, ts, '1 hour', closed => 'right')",
      "SELECT cents FROM {t}_middle JOIN AS_OF({t}_price, ts%s) USING (meter)")])
 def test_replacing_a_view_cannot_bring_them_together(shared_cluster: Cluster, replacement: str,

@@ -28,7 +28,8 @@ inline Date date_of(LocalTimestamp time) {
 inline int64_t time_of_day(LocalTimestamp time) { return floor_modulo(micros(time), kMicrosPerDay); }
 // As kEpochDay + date.days, which counts the years and months off one by one.
 inline absl::CivilDay civil(Date date) {
-  // The calendar repeats every 400 years. Within those, years are counted from March, so a leap day comes last.
+  // The calendar repeats every 400 years. Within those, years are counted from March, so a leap day comes
+  // last.
   constexpr int64_t kCycleDays = 146'097;
   const int64_t since_year_0 = int64_t{date.days} + 719'468;
   const auto in_cycle = static_cast<uint32_t>(floor_modulo(since_year_0, kCycleDays));

@@ -66,7 +66,8 @@ struct Derived {
 // Most texts differ from a constant by their length alone.
 template <bool kNegated>
 Kernel prepare_equality(const Expr& call) {
-  if (call.args[0].type != kText || call.args[0].is_constant() || !call.args[1].is_constant() || call.args[1].is_null())
+  if (call.args[0].type != kText || call.args[0].is_constant() || !call.args[1].is_constant() ||
+      call.args[1].is_null())
     return prepare_relation<Derived<Equal, false, kNegated>>(call);
   return [wanted = *call.args[1].value](Operands operands, size_t rows) {
     const Column& texts = operands[0].column;

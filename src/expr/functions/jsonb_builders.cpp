@@ -32,7 +32,8 @@ Expr as_json(Expr value, const Context& context) {
   const Type type = value.type;
   Expr printed = as_text(std::move(value), context);
   if (is_float(type)) return call("json float", moved(printed));
-  return is_number(type) || type == kBoolean || type == kJsonb ? printed : call("json string", moved(printed));
+  return is_number(type) || type == kBoolean || type == kJsonb ? printed
+                                                               : call("json string", moved(printed));
 }
 
 // Calls `write(values, out)` for each row, with its arguments, which are all text.
@@ -47,7 +48,8 @@ Kernel of_texts(Type type, Write write) {
         values[i] = bytes_of(operands[i].column, operands[i].index(row));
         bytes += values[i].value_or("").size() + 8;
       }
-      if (bytes > StringsWriter::kBytesMax) throw Error(sqlstate::kLimitExceeded, "the built value is too long");
+      if (bytes > StringsWriter::kBytesMax)
+        throw Error(sqlstate::kLimitExceeded, "the built value is too long");
       note_work(8 * bytes);
       results.add(write(values));
     }
@@ -61,14 +63,16 @@ std::string object_of(Values values) {
   std::string members;
   for (size_t i = 0; i < values.size(); i += 2) {
     if (!values[i]) throw Error(sqlstate::kInvalidParameter, "argument {}: key must not be null", i + 1);
-    members += fmt::format("{}{}:{}", i == 0 ? "" : ",", format::to_json_string(*values[i]), values[i + 1].value_or("null"));
+    members += fmt::format("{}{}:{}", i == 0 ? "" : ",", format::to_json_string(*values[i]),
+                           values[i + 1].value_or("null"));
   }
   return format::normalize_jsonb("{" + members + "}");
 }
 
 std::string array_of(Values values) {
   std::string elements;
-  for (const std::optional<Text>& value : values) elements.append(elements.empty() ? "" : ",").append(value.value_or("null"));
+  for (const std::optional<Text>& value : values)
+    elements.append(elements.empty() ? "" : ",").append(value.value_or("null"));
   return format::normalize_jsonb("[" + elements + "]");
 }
 
@@ -81,11 +85,13 @@ std::string printed_array(Values values) {
 Expr build_jsonb(std::string_view name, std::vector<Expr> args, const Context& context) {
   refuse_until_finalized(name);
   if (name == "to_jsonb") {
-    if (args[0].untyped) throw Error("42804", "could not determine polymorphic type because input has type unknown");
+    if (args[0].untyped)
+      throw Error("42804", "could not determine polymorphic type because input has type unknown");
     return cast(as_json(std::move(args[0]), context), kJsonb);
   }
   const bool is_object = name == "jsonb_build_object";
-  if (is_object && args.size() % 2 != 0) throw Error(sqlstate::kInvalidParameter, "argument list must have even number of elements");
+  if (is_object && args.size() % 2 != 0)
+    throw Error(sqlstate::kInvalidParameter, "argument list must have even number of elements");
   for (size_t i = 0; i < args.size(); ++i) {
     const bool is_key = is_object && i % 2 == 0;
     if (is_key && args[i].type == kJsonb)
@@ -100,10 +106,13 @@ void add_jsonb_builders(Registry& registry) {
   define(registry, "json string", [](Text text) { return format::to_json_string(text); }).never_fails();
   // NaN and the infinities are strings.
   define(registry, "json float", [](Text number) {
-    return number.ends_with('N') || number.ends_with('y') ? format::to_json_string(number) : std::string(number);
+    return number.ends_with('N') || number.ends_with('y') ? format::to_json_string(number)
+                                                          : std::string(number);
   }).never_fails();
-  registry.add_generic("jsonb_build_object", [](const Expr&) { return of_texts(kJsonb, object_of); }).strict = false;
-  registry.add_generic("jsonb_build_array", [](const Expr&) { return of_texts(kJsonb, array_of); }).strict = false;
+  registry.add_generic("jsonb_build_object", [](const Expr&) { return of_texts(kJsonb, object_of); }).strict =
+      false;
+  registry.add_generic("jsonb_build_array", [](const Expr&) { return of_texts(kJsonb, array_of); }).strict =
+      false;
   registry.add_generic("array of", [](const Expr&) { return of_texts(kText, printed_array); }).strict = false;
 }
 

@@ -111,14 +111,18 @@ class LikePattern {
 
 template <bool kIgnoreCase>
 void define_like(Registry& registry, const std::string& name) {
-  Overload& like = define(registry, name, [](Text text, const LikePattern<kIgnoreCase>& pattern) { return pattern.matches(text); });
+  Overload& like = define(registry, name, [](Text text, const LikePattern<kIgnoreCase>& pattern) {
+    return pattern.matches(text);
+  });
   like.can_fail = [](const Expr& call) { return !call.args[1].is_constant(); };
   like.prepare = [prepare_by_row = like.prepare](const Expr& call) -> Kernel {
     if (!call.args[1].is_constant() || call.args[1].is_null()) return prepare_by_row(call);
-    return [by_row = prepare_by_row(call), pattern = LikePattern<kIgnoreCase>(*call.args[1].value)](Operands operands, size_t rows) {
+    return [by_row = prepare_by_row(call), pattern = LikePattern<kIgnoreCase>(*call.args[1].value)](
+               Operands operands, size_t rows) {
       const Column& texts = operands[0].column;
       if (operands[0].constant || texts.strings.size() > 2 * rows) return by_row(operands, rows);
-      return with_nulls(Column{kBoolean, pattern.matches(texts.strings)}.take(texts.as<uint32_t>()), texts.nulls);
+      return with_nulls(Column{kBoolean, pattern.matches(texts.strings)}.take(texts.as<uint32_t>()),
+                        texts.nulls);
     };
   };
 }

@@ -183,12 +183,15 @@ std::string quote_literal(Text text) {
 
 // Where all characters are ASCII's, the offsets tell.
 Kernel prepare_length(const Expr& call) {
-  return [by_row = row_kernel(call, [](Text text) { return utf8::length(text); })](Operands operands, size_t rows) {
+  return [by_row = row_kernel(call, [](Text text) { return utf8::length(text); })](Operands operands,
+                                                                                   size_t rows) {
     const Column& column = operands[0].column;
-    if (operands[0].constant || column.strings.size() > 4 * rows || !utf8::is_ascii(column.strings.chars.view()))
+    if (operands[0].constant || column.strings.size() > 4 * rows ||
+        !utf8::is_ascii(column.strings.chars.view()))
       return by_row(operands, rows);
     note_work(column.strings.chars.size() / 8);
-    const auto length = [codes = column.as<uint32_t>().data(), offsets = column.strings.offsets.as<uint32_t>().data()](size_t row) {
+    const auto length = [codes = column.as<uint32_t>().data(),
+                         offsets = column.strings.offsets.as<uint32_t>().data()](size_t row) {
       return offsets[codes[row] + 1] - offsets[codes[row]];
     };
     return with_nulls({kInteger, generate<uint32_t>(rows, length)}, column.nulls);
@@ -210,7 +213,8 @@ void define_with_spaces(Registry& registry, const std::string& name, Function fu
 
 void add_text(Registry& registry) {
   define(registry, "||", [](Text a, Text b) { return std::string(a).append(b); });
-  define(registry, "length", [](Text text) { return utf8::length(text); }).never_fails().prepare = prepare_length;
+  define(registry, "length", [](Text text) { return utf8::length(text); }).never_fails().prepare =
+      prepare_length;
   define(registry, "octet_length", [](Text text) { return static_cast<int32_t>(text.size()); }).never_fails();
   define(registry, "lower", [](Text text) {
     return absl::AsciiStrToLower({text.data(), text.size()});

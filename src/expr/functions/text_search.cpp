@@ -19,8 +19,8 @@ constexpr size_t kWidth = 32;
 using Chars = char __attribute__((ext_vector_type(kWidth)));
 using Bits = bool __attribute__((ext_vector_type(kWidth)));
 
-// Offers `accept` each place at which three of the wanted bytes fit, until it takes one. With `fold`, bytes are
-// compared without the bit that tells a capital from its small letter.
+// Offers `accept` each place at which three of the wanted bytes fit, until it takes one. With `fold`, bytes
+// are compared without the bit that tells a capital from its small letter.
 template <class Accept>
 size_t first_candidate(Text text, Text wanted, size_t from, char fold, Accept accept) {
   if (from > text.size() || text.size() - from < wanted.size()) return Text::npos;
@@ -53,12 +53,14 @@ size_t first_candidate(Text text, Text wanted, size_t from, char fold, Accept ac
 }  // namespace
 
 size_t find_text(Text text, Text wanted, size_t from) {
-  // Trying every candidate takes at most this many comparisons for each byte. memmem() has no such limit, but is
-  // slow to start.
+  // Trying every candidate takes at most this many comparisons for each byte. memmem() has no such limit, but
+  // is slow to start.
   constexpr size_t kShortMax = 64;
   if (wanted.size() <= 1) return text.find(wanted, from);
   if (wanted.size() <= kShortMax) {
-    return first_candidate(text, wanted, from, 0, [=](size_t at) { return std::memcmp(&text[at], wanted.data(), wanted.size()) == 0; });
+    return first_candidate(text, wanted, from, 0, [=](size_t at) {
+      return std::memcmp(&text[at], wanted.data(), wanted.size()) == 0;
+    });
   }
   if (from >= text.size()) return Text::npos;
   const void* const found = memmem(text.data() + from, text.size() - from, wanted.data(), wanted.size());

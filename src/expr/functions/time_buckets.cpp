@@ -18,14 +18,17 @@ T start_of_bucket(T width, T value, T origin) {
 }
 
 LocalTimestamp bucket(Interval width, LocalTimestamp time, LocalTimestamp origin) {
-  if (width.months == 0) return checked_local(start_of_bucket<Int128>(interval_span(width), micros(time), micros(origin)));
-  if (width.days != 0 || width.micros != 0) throw Error(sqlstate::kUnsupported, "month intervals cannot have day or time component");
+  if (width.months == 0)
+    return checked_local(start_of_bucket<Int128>(interval_span(width), micros(time), micros(origin)));
+  if (width.days != 0 || width.micros != 0)
+    throw Error(sqlstate::kUnsupported, "month intervals cannot have day or time component");
   const auto months_of = [](LocalTimestamp moment) {
     const absl::CivilDay day = civil(date_of(moment));
     return day.year() * 12 + day.month() - 1;
   };
   const auto start = start_of_bucket<int64_t>(width.months, months_of(time), months_of(origin));
-  return midnight(date_of(absl::CivilDay(floor_divide<int64_t>(start, 12), floor_modulo<int64_t>(start, 12) + 1, 1)));
+  return midnight(
+      date_of(absl::CivilDay(floor_divide<int64_t>(start, 12), floor_modulo<int64_t>(start, 12) + 1, 1)));
 }
 
 Interval whole_days(Interval width) {
@@ -36,10 +39,13 @@ Interval whole_days(Interval width) {
 
 // Of instants or of local times. Instants go by UTC.
 Expr buckets_of(Expr width, Expr time, Expr origin) {
-  const bool is_fixed = width.is_constant() && width.value && width.as<Interval>().months == 0 && interval_span(width.as<Interval>()) > 0;
+  const bool is_fixed = width.is_constant() && width.value && width.as<Interval>().months == 0 &&
+                        interval_span(width.as<Interval>()) > 0;
   if (is_fixed) return call("date_bin", moved(width, time, origin));
   const Type type = time.type;
-  return cast(call("bucket of", moved(width, cast(std::move(time), kLocalTimestamp), cast(std::move(origin), kLocalTimestamp))), type);
+  return cast(call("bucket of", moved(width, cast(std::move(time), kLocalTimestamp),
+                                      cast(std::move(origin), kLocalTimestamp))),
+              type);
 }
 
 // `more` is an origin, an offset or nothing.
@@ -47,9 +53,11 @@ Expr time_bucket(Expr width, Expr time, std::span<const Expr> more) {
   if (time.type == kDate) {
     Args local(more.begin(), more.end());
     if (!local.empty() && local[0].type == kDate) local[0] = cast(local[0], kLocalTimestamp);
-    return cast(time_bucket(call("whole days", moved(width)), cast(std::move(time), kLocalTimestamp), local), kDate);
+    return cast(time_bucket(call("whole days", moved(width)), cast(std::move(time), kLocalTimestamp), local),
+                kDate);
   }
-  if (!more.empty() && more[0].type != kInterval) return buckets_of(std::move(width), std::move(time), more[0]);
+  if (!more.empty() && more[0].type != kInterval)
+    return buckets_of(std::move(width), std::move(time), more[0]);
   Expr origin = constant(time.type, kUsualOrigin);
   if (more.empty()) return buckets_of(std::move(width), std::move(time), std::move(origin));
   Expr earlier = call("-", moved(time, duplicate(more[0])));
@@ -60,7 +68,8 @@ Expr in_zone(Args args, const Context&) {
   refuse_until_finalized("time_bucket");
   const auto converted = [&](Expr time) { return call("timezone", moved(duplicate(args[2]), time)); };
   if (args.size() > 3 && args[3].type == kTimestamp) args[3] = converted(std::move(args[3]));
-  return converted(time_bucket(std::move(args[0]), converted(std::move(args[1])), std::span(args).subspan(3)));
+  return converted(
+      time_bucket(std::move(args[0]), converted(std::move(args[1])), std::span(args).subspan(3)));
 }
 
 template <class T>
@@ -69,7 +78,9 @@ void define_for_integers(Registry& registry) {
     refuse_until_finalized("time_bucket");
     return call;
   };
-  define(registry, "time_bucket", [](T width, T value) { return checked_narrow<T>(start_of_bucket<Int128>(width, value, 0)); }).refine = refine;
+  define(registry, "time_bucket", [](T width, T value) {
+    return checked_narrow<T>(start_of_bucket<Int128>(width, value, 0));
+  }).refine = refine;
   define(registry, "time_bucket", [](T width, T value, T offset) {
     return checked_narrow<T>(start_of_bucket<Int128>(width, value, offset));
   }).refine = refine;

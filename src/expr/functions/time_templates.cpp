@@ -405,7 +405,9 @@ void add_time_templates(Registry& registry) {
   define(registry, "to_char", [](Timestamp time, const TimeTemplate& pattern, const SessionZone& zone) {
     const LocalTimestamp local = zone.local(time);
     const int64_t offset_seconds = zone.offset_micros(time) / kMicrosPerSecond;
-    return print_time({date_of(local), time_of_day(local), offset_seconds, pattern.names_zone() ? zone.abbreviation(time) : ""}, pattern);
+    return print_time({date_of(local), time_of_day(local), offset_seconds,
+                       pattern.names_zone() ? zone.abbreviation(time) : ""},
+                      pattern);
   });
   define(registry, "to_char", print_interval);
   define(registry, "to_timestamp", [](Text text, const TimeTemplate& pattern, const SessionZone& zone) {

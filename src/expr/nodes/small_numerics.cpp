@@ -14,7 +14,9 @@ constexpr size_t kArgsMax = 4;
 using Step = bool (*)(Small& first, std::span<const Small> others);
 
 Int128 quotient_of(Int128 a, Int128 b) {
-  return a == static_cast<int64_t>(a) && b == static_cast<int64_t>(b) && b > 0 ? static_cast<int64_t>(a) / static_cast<int64_t>(b) : a / b;
+  return a == static_cast<int64_t>(a) && b == static_cast<int64_t>(b) && b > 0
+             ? static_cast<int64_t>(a) / static_cast<int64_t>(b)
+             : a / b;
 }
 
 template <bool kRounds>
@@ -65,7 +67,8 @@ bool width_bucket(Small& value, std::span<const Small> others) {
   const Small start{-others[0].digits, others[0].scale};
   Small width = others[1];
   const Int128 count = others[2].digits;
-  if (count <= 0 || count == INT32_MAX || !try_add(value, start) || !try_add(width, start) || width.digits <= 0 || !align(value, width))
+  if (count <= 0 || count == INT32_MAX || !try_add(value, start) || !try_add(width, start) ||
+      width.digits <= 0 || !align(value, width))
     return false;
   const bool is_within = value.digits >= 0 && value.digits < width.digits;
   if (is_within && !try_multiply(value.digits, count)) return false;
@@ -78,19 +81,28 @@ Step step_for(const Expr& call) {
   using Others = std::span<const Small>;
   if (call.is_call("cast")) {
     const Type from = call.args[0].type;
-    const bool is_slow = is_float(from) ? call.type.id == TypeId::kNumeric : from == kNumeric ? is_fixed(call.type) : is_fixed(from) && call.type == kNumeric;
+    const bool is_slow = is_float(from)     ? call.type.id == TypeId::kNumeric
+                         : from == kNumeric ? is_fixed(call.type)
+                                            : is_fixed(from) && call.type == kNumeric;
     return is_slow ? +[](Small&, Others) { return true; } : nullptr;
   }
   if (call.is_call("width_bucket") && call.args[0].type.id == TypeId::kNumeric) return width_bucket;
   if (call.type != kNumeric || call.args.size() != 2) return nullptr;
   if (call.is_call("+")) return [](Small& value, Others others) { return try_add(value, others[0]); };
-  if (call.is_call("-")) return [](Small& value, Others others) { return try_add(value, {-others[0].digits, others[0].scale}); };
+  if (call.is_call("-"))
+    return [](Small& value, Others others) { return try_add(value, {-others[0].digits, others[0].scale}); };
   if (call.is_call("*")) return [](Small& value, Others others) { return multiply(value, others[0]); };
   if (call.is_call("/")) return divide;
   if (call.is_call("%") || call.is_call("mod")) return remainder;
   if (call.is_call("power") || call.is_call("pow") || call.is_call("^")) return raise;
-  if (call.is_call("round")) return [](Small& value, Others others) { return to_places<true>(value, static_cast<int64_t>(others[0].digits)); };
-  if (call.is_call("trunc")) return [](Small& value, Others others) { return to_places<false>(value, static_cast<int64_t>(others[0].digits)); };
+  if (call.is_call("round"))
+    return [](Small& value, Others others) {
+      return to_places<true>(value, static_cast<int64_t>(others[0].digits));
+    };
+  if (call.is_call("trunc"))
+    return [](Small& value, Others others) {
+      return to_places<false>(value, static_cast<int64_t>(others[0].digits));
+    };
   return nullptr;
 }
 
@@ -102,11 +114,13 @@ std::optional<Small> from_float(double value, int significant_digits) {
   int scale = significant_digits - 1 - (exponent * 1233 >> 12);
   if (value == 0) return Small();
   if (scale < 1 || scale > 22) {
-    return std::isfinite(value) ? Small::parse(Decimal::from_double(value, significant_digits).to_string()) : std::nullopt;
+    return std::isfinite(value) ? Small::parse(Decimal::from_double(value, significant_digits).to_string())
+                                : std::nullopt;
   }
   const auto at_scale = [&] {
     const int shift = 52 - exponent;
-    const UInt128 exact = UInt128{(bits & ((uint64_t{1} << 52) - 1)) | uint64_t{1} << 52} * kPowersOfTen[scale];
+    const UInt128 exact =
+        UInt128{(bits & ((uint64_t{1} << 52) - 1)) | uint64_t{1} << 52} * kPowersOfTen[scale];
     // A tie goes to the even one.
     return static_cast<int64_t>((exact + (UInt128{1} << (shift - 1)) - 1 + (exact >> shift & 1)) >> shift);
   };
@@ -130,7 +144,8 @@ bool read_values(const Column& column, std::vector<Small>& values) {
   values.resize(column.size());
   if (is_fixed(column.type)) {
     with_fixed_slot(column.type, [&]<class Slot>(Slot) {
-      std::ranges::transform(column.as<Slot>(), values.begin(), [scale = column.type.scale](Slot slot) { return Small{slot, scale}; });
+      std::ranges::transform(column.as<Slot>(), values.begin(),
+                             [scale = column.type.scale](Slot slot) { return Small{slot, scale}; });
     });
     return true;
   }
@@ -138,7 +153,8 @@ bool read_values(const Column& column, std::vector<Small>& values) {
   const bool is_text = column.type == kNumeric;
   for (size_t row = 0; row < values.size(); ++row) {
     if (column.is_null(row)) continue;
-    const std::optional<Small> value = is_text ? read_either_form(column.string(row)) : from_float(column.as<double>()[row], digits);
+    const std::optional<Small> value =
+        is_text ? read_either_form(column.string(row)) : from_float(column.as<double>()[row], digits);
     if (!value) return false;
     values[row] = *value;
   }
@@ -157,19 +173,29 @@ Column printed(std::span<const Small> values, Bytes nulls) {
 Column unprinted(std::span<const Small> values, Bytes nulls) {
   Buffer chars;
   Unprinted* held = chars.extend<Unprinted>(values.size());
-  for (const Small& value : values) *held++ = {.scale = static_cast<uint8_t>(value.scale), .digits = value.digits};
-  const Bytes offsets = generate<uint32_t>(values.size() + 1, [](size_t row) { return row * sizeof(Unprinted); });
-  return with_nulls({kNumeric, generate<uint32_t>(values.size(), [](size_t row) { return row; }), {}, {offsets, chars.share()}}, std::move(nulls));
+  for (const Small& value : values)
+    *held++ = {.scale = static_cast<uint8_t>(value.scale), .digits = value.digits};
+  const Bytes offsets =
+      generate<uint32_t>(values.size() + 1, [](size_t row) { return row * sizeof(Unprinted); });
+  return with_nulls({kNumeric,
+                     generate<uint32_t>(values.size(), [](size_t row) { return row; }),
+                     {},
+                     {offsets, chars.share()}},
+                    std::move(nulls));
 }
 
 // Nothing if some value does not fit the type.
 std::optional<Column> as_slots(std::span<Small> values, Type type, Bytes nulls) {
-  const Int128 limit = type == kSmallint ? INT16_MAX : type == kInteger ? INT32_MAX : type == kBigint ? INT64_MAX : kPowersOfTen[type.precision] - 1;
+  const Int128 limit = type == kSmallint  ? INT16_MAX
+                       : type == kInteger ? INT32_MAX
+                       : type == kBigint  ? INT64_MAX
+                                          : kPowersOfTen[type.precision] - 1;
   return with_fixed_slot(type, [&]<class Slot>(Slot) -> std::optional<Column> {
     Buffer out;
     Slot* slot = out.extend<Slot>(values.size());
     for (Small& value : values) {
-      if (!to_places<true>(value, type.scale) || value.digits > limit || value.digits < -limit) return std::nullopt;
+      if (!to_places<true>(value, type.scale) || value.digits > limit || value.digits < -limit)
+        return std::nullopt;
       *slot++ = static_cast<Slot>(value.digits);
     }
     return with_nulls({type, out.share()}, nulls);
@@ -179,12 +205,16 @@ std::optional<Column> as_slots(std::span<Small> values, Type type, Bytes nulls) 
 class SmallNumericNode final : public Node {
  public:
   SmallNumericNode(const Expr& call, bool prints)
-      : Node(call), step_(step_for(call)), prints_(prints), ordinary_(Registry::instance().implementation(call).prepare(call)) {
+      : Node(call),
+        step_(step_for(call)),
+        prints_(prints),
+        ordinary_(Registry::instance().implementation(call).prepare(call)) {
     for (const Expr& arg : call.args) args_.push_back(compile_unprinted(arg));
   }
 
   static NodePtr compile_unprinted(const Expr& value) {
-    if (value.type != kNumeric || step_for(value) == nullptr || columns_used(value).empty()) return compile(value);
+    if (value.type != kNumeric || step_for(value) == nullptr || columns_used(value).empty())
+      return compile(value);
     return std::make_unique<SmallNumericNode>(value, false);
   }
 
@@ -205,7 +235,8 @@ class SmallNumericNode final : public Node {
  private:
   static void print_if_unprinted(Column& column) {
     std::vector<Small> values;
-    if (column.type == kNumeric && column.strings.chars.view().starts_with('\0') && read_values(column, values))
+    if (column.type == kNumeric && column.strings.chars.view().starts_with('\0') &&
+        read_values(column, values))
       column = printed(values, column.nulls);
   }
 

@@ -47,7 +47,8 @@ void append_ordered(std::string& out, const Column& column, size_t row) {
 // Integers that order as the values do, if that is easy. Otherwise nothing.
 Bytes ranks_of(const Column& column) {
   const auto each = [&]<class T>(T, auto rank) {
-    return generate<int64_t>(column.size(), [rank, values = column.as<T>().data()](size_t row) { return rank(values[row]); });
+    return generate<int64_t>(
+        column.size(), [rank, values = column.as<T>().data()](size_t row) { return rank(values[row]); });
   };
   switch (column.type.layout()) {
     case Layout::kInt64:
@@ -84,7 +85,8 @@ class Champions final : public ObjectCells<Champion> {
   // Finds each group's best row in the batch first, so that only those are copied.
   void update(const Batch& inputs, RowSpan groups) override {
     const Column& values = inputs.columns[0];
-    const auto order = std::span(inputs.columns).subspan(by_value_ ? 0 : 1, by_key_ ? 1 : std::dynamic_extent);
+    const auto order =
+        std::span(inputs.columns).subspan(by_value_ ? 0 : 1, by_key_ ? 1 : std::dynamic_extent);
     const bool skips_nulls = by_value_ || by_key_;
     const Bytes ranks = skips_nulls || order[0].nulls.empty() ? ranks_of(order[0]) : Bytes();
     const int64_t* const times = ranks.empty() ? nullptr : ranks.as<int64_t>().data();
@@ -159,7 +161,8 @@ class Champions final : public ObjectCells<Champion> {
     const size_t begin = order.size();
     append_ordered(order, values, row);
     order[begin] ^= 1;  // Now NULL is least.
-    for (size_t at = begin; at < order.size() && !wants_greatest_; ++at) order[at] = static_cast<char>(~order[at]);
+    for (size_t at = begin; at < order.size() && !wants_greatest_; ++at)
+      order[at] = static_cast<char>(~order[at]);
   }
 
   void merge_cell(Champion& champion, const Champion& other, Direction) const override {

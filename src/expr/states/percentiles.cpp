@@ -18,7 +18,8 @@ constexpr size_t kRepeatsMin = 4;
 std::optional<double> fraction_of(const State& state) {
   if (is_mode(state)) return 0;
   // Views are compiled on the loop.
-  const std::optional<Expr> constant = within_units(size_t{1} << 20, [&] { return evaluate_constant(state.inputs[1]); });
+  const std::optional<Expr> constant =
+      within_units(size_t{1} << 20, [&] { return evaluate_constant(state.inputs[1]); });
   if (!constant) throw Error(sqlstate::kLimitExceeded, "a percentile's fraction takes too long to compute");
   return constant->is_null() ? std::nullopt : std::optional(checked_fraction(constant->as<double>()));
 }
@@ -27,7 +28,8 @@ std::optional<double> fraction_of(const State& state) {
 struct Position {
   Position(bool interpolates, double fraction, int64_t count) {
     const auto values = static_cast<double>(count);
-    const double exact = interpolates ? fraction * (values - 1) : std::max(std::ceil(fraction * values), 1.0) - 1;
+    const double exact =
+        interpolates ? fraction * (values - 1) : std::max(std::ceil(fraction * values), 1.0) - 1;
     below = static_cast<int64_t>(exact);
     above = static_cast<int64_t>(std::ceil(exact));
     part = exact - std::floor(exact);
@@ -52,7 +54,8 @@ Batch with_value_type(Batch pairs, Type type) {
 }
 
 Batch with_counts_of_one(Batch pairs) {
-  if (pairs.columns.size() == 2) pairs.columns.push_back({kBigint, generate<int64_t>(pairs.rows, [](size_t) { return 1; })});
+  if (pairs.columns.size() == 2)
+    pairs.columns.push_back({kBigint, generate<int64_t>(pairs.rows, [](size_t) { return 1; })});
   return pairs;
 }
 
@@ -67,14 +70,18 @@ class Percentiles final : public Cells {
   size_t size() const override { return size_; }
   void grow(size_t groups) override { size_ = groups; }
   size_t memory_bytes() const override {
-    return listed_.memory_bytes() + (table_ ? table_->memory_bytes() : 0) + counts_.capacity() * sizeof(int64_t);
+    return listed_.memory_bytes() + (table_ ? table_->memory_bytes() : 0) +
+           counts_.capacity() * sizeof(int64_t);
   }
 
   void update(const Batch& inputs, RowSpan groups) override {
     const Column& values = inputs.columns[0];
-    const Batch pairs{{{kInteger, generate<uint32_t>(groups.size(), [groups](size_t row) { return groups[row]; })}, values}, groups.size()};
+    const Batch pairs{
+        {{kInteger, generate<uint32_t>(groups.size(), [groups](size_t row) { return groups[row]; })}, values},
+        groups.size()};
     if (values.nulls.empty()) return add(pairs);
-    add(pairs.take(rows_where(pairs.rows, [nulls = values.nulls.data()](size_t row) { return nulls[row] == 0; })));
+    add(pairs.take(
+        rows_where(pairs.rows, [nulls = values.nulls.data()](size_t row) { return nulls[row] == 0; })));
   }
 
   void merge(const Cells& from, const Mapping& mapping, Direction) override {
@@ -85,7 +92,8 @@ class Percentiles final : public Cells {
     for (Batch pairs : {other.listed_.view(), other.counted()}) {
       if (pairs.rows == 0) continue;
       pairs.columns[0].values = generate<uint32_t>(
-          pairs.rows, [targets = targets.data(), ids = group_ids(pairs)](size_t row) { return targets[ids[row]]; });
+          pairs.rows,
+          [targets = targets.data(), ids = group_ids(pairs)](size_t row) { return targets[ids[row]]; });
       const auto is_kept = [ids = group_ids(pairs)](size_t row) { return ids[row] != GroupTable::kNoGroup; };
       add(mapping.count == other.size_ ? pairs : pairs.take(rows_where(pairs.rows, is_kept)));
     }
@@ -102,7 +110,8 @@ class Percentiles final : public Cells {
     const Batch saved = Batch::decode(in);
     const std::vector<Type> types = types_of(saved);
     const bool has_counts = types == std::vector{types_[0], types_[1], kBigint};
-    check_saved(has_counts ? std::ranges::all_of(saved.columns[2].as<int64_t>(), [](int64_t count) { return count > 0; })
+    check_saved(has_counts ? std::ranges::all_of(saved.columns[2].as<int64_t>(),
+                                                 [](int64_t count) { return count > 0; })
                            : types == types_);
     check_saved(std::ranges::all_of(group_ids(saved), [&](uint32_t group) { return group < size_; }));
     has_counts ? count(saved) : listed_.append(saved);
@@ -115,7 +124,8 @@ class Percentiles final : public Cells {
       if (types_[1].layout() == Layout::kInt64) return select<int64_t>(pairs);
       if (types_[1].layout() == Layout::kDouble) return select<double>(pairs);
     }
-    const Batch sorted = with_counts_of_one(pairs.take(sorted_rows(pairs, std::array{SortKey{0}, SortKey{1, is_descending(state_)}})));
+    const Batch sorted = with_counts_of_one(
+        pairs.take(sorted_rows(pairs, std::array{SortKey{0}, SortKey{1, is_descending(state_)}})));
     std::vector<int64_t> counts(size_);
     add_counts(sorted, counts);
     PercentilePicker picker(state_, std::move(counts));
@@ -137,7 +147,8 @@ class Percentiles final : public Cells {
     if (table_->size() <= kListedMax + total_ / kRepeatsMin && table_->size() < total_ - total_ / 8) return;
     may_count_ = false;
     Rows repeated;
-    for (uint32_t pair = 0; pair < counts_.size(); ++pair) repeated.insert(repeated.end(), counts_[pair], pair);
+    for (uint32_t pair = 0; pair < counts_.size(); ++pair)
+      repeated.insert(repeated.end(), counts_[pair], pair);
     listed_.append(counted(), repeated);
     table_.reset();
     counts_ = {};
@@ -147,7 +158,8 @@ class Percentiles final : public Cells {
   void count(const Batch& pairs) {
     if (!table_) table_.emplace(std::vector{kInteger, exact_twin(types_[1])});
     Rows places;
-    table_->assign(with_value_type({{pairs.columns[0], pairs.columns[1]}, pairs.rows}, exact_twin(types_[1])), places);
+    table_->assign(with_value_type({{pairs.columns[0], pairs.columns[1]}, pairs.rows}, exact_twin(types_[1])),
+                   places);
     counts_.resize(table_->size());
     if (pairs.columns.size() == 2) {
       for (const uint32_t place : places) ++counts_[place];
@@ -163,7 +175,8 @@ class Percentiles final : public Cells {
   Batch counted() const {
     if (!table_) return {};
     Batch pairs = with_value_type(table_->keys(), types_[1]);
-    pairs.columns.push_back({kBigint, generate<int64_t>(pairs.rows, [at = counts_.data()](size_t row) { return at[row]; })});
+    pairs.columns.push_back(
+        {kBigint, generate<int64_t>(pairs.rows, [at = counts_.data()](size_t row) { return at[row]; })});
     return pairs;
   }
 
@@ -207,9 +220,12 @@ class Percentiles final : public Cells {
       if constexpr (kIsFloat) {
         const auto value_of = [flip](Key key) { return std::bit_cast<double>(ordered_bits(key ^ flip)); };
         if (interpolates) {
-          results.add(position.between(value_of(below), value_of(std::ranges::min(own.subspan(position.above)))));
+          results.add(
+              position.between(value_of(below), value_of(std::ranges::min(own.subspan(position.above)))));
         } else {
-          results.add(value_of(below) == 0 && std::ranges::count(own, ordered_bits(-0.0) ^ flip) > 0 ? -0.0 : value_of(below));
+          results.add(value_of(below) == 0 && std::ranges::count(own, ordered_bits(-0.0) ^ flip) > 0
+                          ? -0.0
+                          : value_of(below));
         }
       } else {
         results.add<T>(below ^ flip);
@@ -270,7 +286,8 @@ Batch take_counted_values(Accumulator& percentiles) {
 }
 
 void add_counts(const Batch& values, std::span<int64_t> counts) {
-  for (size_t row = 0; const int64_t count : values.columns[2].as<int64_t>()) counts[group_ids(values)[row++]] += count;
+  for (size_t row = 0; const int64_t count : values.columns[2].as<int64_t>())
+    counts[group_ids(values)[row++]] += count;
 }
 
 PercentilePicker::PercentilePicker(const State& state, std::vector<int64_t> counts)
@@ -287,7 +304,8 @@ void PercentilePicker::add(const Batch& sorted) {
   const RowSpan groups = group_ids(sorted);
   const auto counts = sorted.columns[2].as<int64_t>();
   for (size_t row = 0; row < sorted.rows; ++row) {
-    const bool is_same = group_ == groups[row] && compare_values(values, row, row == 0 ? value_ : values, row == 0 ? 0 : row - 1) == 0;
+    const bool is_same = group_ == groups[row] &&
+                         compare_values(values, row, row == 0 ? value_ : values, row == 0 ? 0 : row - 1) == 0;
     if (!is_same) end_value();
     if (group_ != groups[row]) start_group(groups[row]);
     if (!is_same || bytes_of(values, row) > bytes_of(*value_column_, value_row_)) {
@@ -325,7 +343,8 @@ void PercentilePicker::end_value() {
     const Position position(interpolates_, *fraction_, counts_[*group_]);
     if (first <= position.below && position.below < seen_) picked_ = value();
     if (interpolates_ && first <= position.above && position.above < seen_)
-      picked_ = repeat(constant(kDouble, position.between(picked_->as<double>()[0], value().as<double>()[0])));
+      picked_ =
+          repeat(constant(kDouble, position.between(picked_->as<double>()[0], value().as<double>()[0])));
   }
   repeats_ = 0;
 }

@@ -24,7 +24,8 @@ class FastPaths : public testing::Test {
   }
 
   Decimal decimal(int digits_max) {
-    return Decimal::parse(std::to_string(1 + below(9)) + text_of(below(digits_max), {"0", "0", "1", "4", "5", "9"})) *
+    return Decimal::parse(std::to_string(1 + below(9)) +
+                          text_of(below(digits_max), {"0", "0", "1", "4", "5", "9"})) *
            Decimal{below(2) == 0 ? 1 : -1, static_cast<int>(below(digits_max))};
   }
 
@@ -40,7 +41,8 @@ class FastPaths : public testing::Test {
 TEST_F(FastPaths, LikeFindsWhatARegularExpressionDoes) {
   for (int round = 0; round < 1500; ++round) {
     std::vector<std::string> texts(8);
-    for (std::string& text : texts) text = text_of(below(below(2) == 0 ? 6 : 90), {"a", "b", "B", "é", "@", "`"});
+    for (std::string& text : texts)
+      text = text_of(below(below(2) == 0 ? 6 : 90), {"a", "b", "B", "é", "@", "`"});
     const std::string pattern = text_of(below(9), {"%", "%", "_", "a", "b", "é", "@"});
     std::string regex;
     for (const char c : pattern) regex += c == '%' ? ".*" : c == '_' ? "." : std::string(1, c);
@@ -52,7 +54,8 @@ TEST_F(FastPaths, LikeFindsWhatARegularExpressionDoes) {
       for (uint32_t row = 0; row < texts.size(); ++row) {
         const bool matches = RE2::FullMatch(folds ? absl::AsciiStrToLower(texts[row]) : texts[row], expected);
         ASSERT_EQ(all.as<uint8_t>()[row] != 0, matches) << texts[row] << " LIKE " << pattern;
-        ASSERT_EQ(like.filter(rows, RowSpan(&row, 1)).size(), matches ? 1U : 0U) << texts[row] << " LIKE " << pattern;
+        ASSERT_EQ(like.filter(rows, RowSpan(&row, 1)).size(), matches ? 1U : 0U)
+            << texts[row] << " LIKE " << pattern;
       }
     }
     const std::string wanted = texts[0].substr(below(texts[0].size() + 1), below(80));
@@ -69,7 +72,8 @@ TEST_F(FastPaths, CivilDaysAreAbseils) {
 TEST_F(FastPaths, SmallNumericsGiveWhatDecimalsDo) {
   const Expr x = column(0, kNumeric);
   const Expr y = column(1, kNumeric);
-  const Evaluator chain(call("round", {call("-", {call("*", {call("/", {x, y}), x}), call("%", {x, y})}), number("7")}));
+  const Evaluator chain(
+      call("round", {call("-", {call("*", {call("/", {x, y}), x}), call("%", {x, y})}), number("7")}));
   Accumulator sum(State{State::Kind::kSum, {call("/", {x, y})}});
   sum.grow(1);
   Decimal total;
@@ -77,7 +81,8 @@ TEST_F(FastPaths, SmallNumericsGiveWhatDecimalsDo) {
     const int digits = round % 3 == 0 ? 40 : 9;
     const std::array values{decimal(digits), decimal(digits), decimal(6), decimal(6)};
     const Batch rows{{column_of(kNumeric, {values[0].to_string(), values[2].to_string()}),
-                      column_of(kNumeric, {values[1].to_string(), values[3].to_string()})}, 2};
+                      column_of(kNumeric, {values[1].to_string(), values[3].to_string()})},
+                     2};
     const Column results = chain.evaluate(rows);
     sum.update(rows, Rows{0, 0});
     for (size_t row = 0; row < 2; ++row) {
@@ -95,28 +100,33 @@ TEST_F(FastPaths, FloatsBecomeTheNumericsThatPrintingThemGives) {
     ColumnBuilder values(type);
     for (int i = 0; i < 20'000; ++i) {
       // Whole numbers over powers of two often end in a tie.
-      const double value = i % 2 == 0 ? std::ldexp(static_cast<double>(below(size_t{1} << below(54))), -static_cast<int>(below(12)))
-                                      : std::pow(10.0, static_cast<double>(below(25)) - 9) * (1 - below(3) * 1e-16 * below(99));
+      const double value =
+          i % 2 == 0
+              ? std::ldexp(static_cast<double>(below(size_t{1} << below(54))), -static_cast<int>(below(12)))
+              : std::pow(10.0, static_cast<double>(below(25)) - 9) * (1 - below(3) * 1e-16 * below(99));
       values.add<double>(type == kReal ? static_cast<float>(value) : -value);
     }
     const Column given = values.view();
     const Column cast_values = Evaluator(cast(column(0, type), kNumeric)).evaluate({{given}, given.size()});
     for (size_t row = 0; row < given.size(); ++row)
-      ASSERT_EQ(cast_values.string(row), Decimal::from_double(given.as<double>()[row], type == kReal ? 6 : 15).to_string());
+      ASSERT_EQ(cast_values.string(row),
+                Decimal::from_double(given.as<double>()[row], type == kReal ? 6 : 15).to_string());
   }
 }
 
 // With this many places, a value takes the long way, and its result has as many.
 TEST_F(FastPaths, LogarithmsAndRootsAreRoundedExactly) {
   using Function = Decimal (*)(const Decimal&);
-  const std::array<Function, 4> functions{ln, sqrt, [](const Decimal& x) { return log(Decimal{10}, x); },
-                                          [](const Decimal& x) { return exp(x % Decimal{70} - Decimal{35}); }};
+  const std::array<Function, 4> functions{
+      ln, sqrt, [](const Decimal& x) { return log(Decimal{10}, x); },
+      [](const Decimal& x) { return exp(x % Decimal{70} - Decimal{35}); }};
   for (int round = 0; round < 400; ++round) {
     Decimal value = decimal(12);
     if (value.sign() < 0) value = -value;
     for (const Function function : functions) {
       const Decimal quick = function(value);
-      ASSERT_EQ(quick.to_string(), function(value.rounded(60)).rounded(quick.scale).to_string()) << value.to_string();
+      ASSERT_EQ(quick.to_string(), function(value.rounded(60)).rounded(quick.scale).to_string())
+          << value.to_string();
     }
   }
 }
@@ -124,7 +134,8 @@ TEST_F(FastPaths, LogarithmsAndRootsAreRoundedExactly) {
 // Few distinct values are counted, many are listed, and merging brings both together.
 TEST_F(FastPaths, PercentilesAreThoseOfTheSortedValues) {
   constexpr size_t kRows = 50'000;
-  const State state{State::Kind::kPercentileDisc, {column(0, kBigint), constant(kDouble, 0.25), boolean(true)}};
+  const State state{State::Kind::kPercentileDisc,
+                    {column(0, kBigint), constant(kDouble, 0.25), boolean(true)}};
   Accumulator merged(state);
   std::array<std::vector<int64_t>, 3> all;
   for (const size_t distinct : {size_t{1} << 40, size_t{50}, size_t{9000}}) {

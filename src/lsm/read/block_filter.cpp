@@ -179,7 +179,8 @@ Batch BlockFilter::read(Block& block, TimeRange extent) {
   if (choice && choice->count() == 0) return no_rows();
   if (const std::optional<Rows> kept = sift(columns, block.size())) {
     if (kept->empty()) return no_rows();
-    if (kept->size() * kKeptShare <= block.size()) (choice ? *choice : choice.emplace(block.size())).keep_only(*kept);
+    if (kept->size() * kKeptShare <= block.size())
+      (choice ? *choice : choice.emplace(block.size())).keep_only(*kept);
     if (choice && choice->count() == 0) return no_rows();
   }
 

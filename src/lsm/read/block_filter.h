@@ -24,7 +24,8 @@ class Block {
 class BlockFilter {
  public:
   // All must outlive it.
-  BlockFilter(const Shape& shape, const ScanSpec& spec, const Sieve& sieve) : shape_(shape), spec_(spec), sieve_(sieve) {}
+  BlockFilter(const Shape& shape, const ScanSpec& spec, const Sieve& sieve)
+      : shape_(shape), spec_(spec), sieve_(sieve) {}
 
   // The spec's bounds, and the last one from narrow().
   std::span<const Bound> bounds() const { return narrowed_.empty() ? spec_.bounds : narrowed_; }

@@ -260,13 +260,18 @@ Batch SummaryReader::answer_from_chunk(size_t number) {
   return answer;
 }
 
-BlockSet SummaryReader::blocks_outside(ComponentReader& component, const Shape& shape, std::span<const Bound> bounds, Scope scope) {
+BlockSet SummaryReader::blocks_outside(ComponentReader& component, const Shape& shape,
+                                       std::span<const Bound> bounds, Scope scope) {
   const auto names_values = [](const Bound& bound) {
     return bound.low && bound.high && (bound.among || compare_values(*bound.low, 0, *bound.high, 0) == 0);
   };
-  const auto bound = std::ranges::find_if(bounds, [&](const Bound& each) { return each.column != shape.time && names_values(each); });
-  const auto is_sought = [&](const Bound& each) { return each.column == shape.order().front() && names_values(each); };
-  if (scope.pages.empty() || bound == bounds.end() || bound->column >= shape.types.size() || std::ranges::any_of(bounds, is_sought))
+  const auto bound = std::ranges::find_if(
+      bounds, [&](const Bound& each) { return each.column != shape.time && names_values(each); });
+  const auto is_sought = [&](const Bound& each) {
+    return each.column == shape.order().front() && names_values(each);
+  };
+  if (scope.pages.empty() || bound == bounds.end() || bound->column >= shape.types.size() ||
+      std::ranges::any_of(bounds, is_sought))
     return {};
   const SummarySpec spec{{{bound->column, kCommon}}};
   SummaryReader reader(component, shape, spec, std::move(scope));
@@ -277,7 +282,8 @@ BlockSet SummaryReader::blocks_outside(ComponentReader& component, const Shape& 
   for (size_t number = 0; number < chunks.size(); ++number) {
     if (reader.candidates_[number].empty()) continue;
     const SummaryChunk& chunk = chunks[number];
-    const Rows within = rows_within(ChunkReader(reader, number, 0, chunk.ends.back()).read(spec.columns[0]), *bound);
+    const Rows within =
+        rows_within(ChunkReader(reader, number, 0, chunk.ends.back()).read(spec.columns[0]), *bound);
     for (const uint32_t block : reader.candidates_[number]) {
       const auto next = std::ranges::lower_bound(within, chunk.begin_of(block));
       if (next != within.end() && *next < chunk.ends[block]) continue;

@@ -11,7 +11,8 @@ namespace millrace::lsm {
 class BlockSet {
  public:
   BlockSet() = default;
-  BlockSet(size_t blocks, size_t page_blocks) : page_blocks_(page_blocks), blocks_(blocks), counts_(blocks / page_blocks + 1) {}
+  BlockSet(size_t blocks, size_t page_blocks)
+      : page_blocks_(page_blocks), blocks_(blocks), counts_(blocks / page_blocks + 1) {}
 
   bool empty() const { return blocks_.empty(); }
   void add(size_t block) {
@@ -49,9 +50,10 @@ class SummaryReader {
   // Instead: about what part of the work of reading all the component's records would be left.
   double share_of_work();
 
-  // Blocks that have no row with the value that one of the bounds asks for. A block's least and greatest value
-  // say little about a column such as a meter's feeder, but its summary rows have each meter's.
-  static BlockSet blocks_outside(ComponentReader& component, const Shape& shape, std::span<const Bound> bounds, Scope scope);
+  // Blocks that have no row with the value that one of the bounds asks for. A block's least and greatest
+  // value say little about a column such as a meter's feeder, but its summary rows have each meter's.
+  static BlockSet blocks_outside(ComponentReader& component, const Shape& shape,
+                                 std::span<const Bound> bounds, Scope scope);
 
   // These two may be asked after the spec is gone.
   bool has_answered(size_t page) const { return answered_pages_[page] || answered_blocks_.has(page); }

@@ -68,12 +68,15 @@ bool has_array_of_fractions(const PgQuery__FuncCall& call, const std::string& na
 }
 
 // There is no type for arrays, so it gives the text of one.
-Expr bind_percentiles(Level& level, expr::AggregateCall aggregate, const std::optional<std::vector<Expr>>& fractions) {
+Expr bind_percentiles(Level& level, expr::AggregateCall aggregate,
+                      const std::optional<std::vector<Expr>>& fractions) {
   constexpr size_t kFractionsMax = 128;
   refuse_until_finalized("an array of percentiles");
   if (fractions && fractions->size() > kFractionsMax)
-    throw Error(sqlstate::kLimitExceeded, "an array of percentiles can have at most {} fractions", kFractionsMax);
-  const Expr count = expr::plan_aggregate({"count", aggregate.order, aggregate.filter}, level.states, Level::kFirstState);
+    throw Error(sqlstate::kLimitExceeded, "an array of percentiles can have at most {} fractions",
+                kFractionsMax);
+  const Expr count =
+      expr::plan_aggregate({"count", aggregate.order, aggregate.filter}, level.states, Level::kFirstState);
   if (!fractions) return expr::null(expr::kText);
   std::vector<Expr> results;
   for (const Expr& fraction : *fractions) {
@@ -84,7 +87,8 @@ Expr bind_percentiles(Level& level, expr::AggregateCall aggregate, const std::op
     result = expr::cast(std::move(result), expr::kText, level.context());
     results.push_back(is_flag ? level.call("left", {result, expr::number("1")}) : result);
   }
-  return level.call("case", {level.call(">", {count, expr::number("0")}), expr::make_call("array of", expr::kText, std::move(results))});
+  return level.call("case", {level.call(">", {count, expr::number("0")}),
+                             expr::make_call("array of", expr::kText, std::move(results))});
 }
 
 Expr bind_plain_aggregate(Level& level, const PgQuery__FuncCall& call, const std::string& name,

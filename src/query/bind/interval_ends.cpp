@@ -58,11 +58,12 @@ std::set<std::string> IntervalEnds::names_of(const std::string& column) const {
 }
 
 void IntervalEnds::refuse(const Join& join) {
-  throw Unsided(Error(sqlstate::kInvalidParameter,
-              "beside a window with closed => 'right', AS_OF must say which row a record at the end of an "
-              "interval joins; {2}write AS_OF({0}, {1}, closed => 'right') for the row that was in force "
-              "during that interval, or AS_OF({0}, {1}, closed => 'left') for one that starts at its end",
-              join.dimension, join.column, join.is_stored ? "in the view that has this join, " : ""));
+  throw Unsided(
+      Error(sqlstate::kInvalidParameter,
+            "beside a window with closed => 'right', AS_OF must say which row a record at the end of an "
+            "interval joins; {2}write AS_OF({0}, {1}, closed => 'right') for the row that was in force "
+            "during that interval, or AS_OF({0}, {1}, closed => 'left') for one that starts at its end",
+            join.dimension, join.column, join.is_stored ? "in the view that has this join, " : ""));
 }
 
 }  // namespace millrace::query

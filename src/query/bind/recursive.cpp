@@ -35,7 +35,8 @@ class Mentions {
       } else if (const auto* groups = std::get_if<Aggregate>(&op); groups && !groups->states.empty()) {
         refuse_within(is_direct ? 0 : count, "INTERSECT, EXCEPT or an aggregate");
         if (is_direct)
-          throw Error(kInvalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term");
+          throw Error(kInvalidRecursion,
+                      "aggregate functions are not allowed in a recursive query's recursive term");
       }
     }
     return count;
@@ -43,8 +44,8 @@ class Mentions {
 
   void refuse_within(size_t mentions, std::string_view place) const {
     if (mentions == 0) return;
-    throw Error(kInvalidRecursion, "recursive reference to query \"{}\" must not appear within {}", latest_.name,
-                place);
+    throw Error(kInvalidRecursion, "recursive reference to query \"{}\" must not appear within {}",
+                latest_.name, place);
   }
 
  private:
@@ -58,8 +59,8 @@ void check_types(const std::string& name, const Schema& columns, std::span<const
     const Type overall = expr::common_type(std::array{expr::column(0, columns[i].type), step[i]}, "UNION");
     if (overall.id == columns[i].type.id) continue;
     throw Error(code::kTypeMismatch,
-                "recursive query \"{}\" column {} has type {} in non-recursive term but type {} overall", name,
-                i + 1, columns[i].type.name(), Type{overall.id}.name());
+                "recursive query \"{}\" column {} has type {} in non-recursive term but type {} overall",
+                name, i + 1, columns[i].type.name(), Type{overall.id}.name());
   }
 }
 
@@ -103,14 +104,17 @@ Query bind_recursive(Level& level, const PgQuery__CommonTableExpr& named) {
   if (!count_mentions(select.base).contains(name)) return bind_select(binder, &level, select).close();
   if (select.op != PG_QUERY__SET_OPERATION__SETOP_UNION) {
     throw Error(kInvalidRecursion,
-                "recursive query \"{}\" does not have the form non-recursive-term UNION [ALL] recursive-term", name);
+                "recursive query \"{}\" does not have the form non-recursive-term UNION [ALL] recursive-term",
+                name);
   }
-  refuse_if(select.n_sort_clause > 0 || select.limit_count || select.limit_offset || select.n_locking_clause > 0,
-            "ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query");
+  refuse_if(
+      select.n_sort_clause > 0 || select.limit_count || select.limit_offset || select.n_locking_clause > 0,
+      "ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query");
   const LatestRows latest{binder.next_shared_query++, name};
   const Mentions mentions(latest);
   mentions.refuse_within(count_mentions(select.larg->base).count(name), "its non-recursive term");
-  if (select.with_clause) mentions.refuse_within(count_mentions(select.with_clause->base).count(name), "a subquery");
+  if (select.with_clause)
+    mentions.refuse_within(count_mentions(select.with_clause->base).count(name), "a subquery");
 
   Level inner{.binder = binder, .outer = &level};
   bind_with(inner, select.with_clause, select.base);
@@ -130,7 +134,8 @@ Query bind_recursive(Level& level, const PgQuery__CommonTableExpr& named) {
   const size_t count = mentions.in(step);
   refuse_if(count == 0, "a WITH query that hides the name of a recursive one around it");
   if (count > 1)
-    throw Error(kInvalidRecursion, "recursive reference to query \"{}\" must not appear more than once", name);
+    throw Error(kInvalidRecursion, "recursive reference to query \"{}\" must not appear more than once",
+                name);
   const Schema columns = start.columns();
   return {Plan(Recursion{latest.number, name, std::move(start.plan), std::move(step), !select.all}, columns),
           std::move(start.names)};

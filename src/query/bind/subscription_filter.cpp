@@ -215,7 +215,8 @@ void filter_subscription(Plan& plan) {
   Conditions conditions(plan, source);
   std::vector<Type> types = types_of(plan.source_columns);
   std::erase_if(plan.ops, keeps_all_rows);
-  const bool becomes_table = std::ranges::any_of(plan.ops, gathers) || source.request.emit == window::Emit::kFinal;
+  const bool becomes_table =
+      std::ranges::any_of(plan.ops, gathers) || source.request.emit == window::Emit::kFinal;
   for (Op& op : plan.ops) {
     if (becomes_table && std::holds_alternative<Limit>(op) && std::get<Limit>(op).ends()) break;
     types = types_after(op, std::move(types));

@@ -24,7 +24,8 @@ bool stands_alone(Plan& plan) {
   std::set<uint32_t> recursions;
   for_each_plan(plan, [&](Plan& each) {
     if (const auto* recursion = std::get_if<Recursion>(&each.source)) recursions.insert(recursion->number);
-    if (const auto* latest = std::get_if<LatestRows>(&each.source)) alone &= recursions.contains(latest->number);
+    if (const auto* latest = std::get_if<LatestRows>(&each.source))
+      alone &= recursions.contains(latest->number);
     if (const auto* opaque = std::get_if<Opaque>(&each.source)) alone &= !opaque->endless;
     for (const Plan::Scalar& scalar : each.scalars) defined.insert(scalar.parameter);
     for (const Op& op : each.ops) {

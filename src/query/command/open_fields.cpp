@@ -87,7 +87,8 @@ class Loss {
       for (const Subplan& input : append->inputs) places.merge(follow(*input, trace));
     } else if (const auto* recursion = std::get_if<Recursion>(&source)) {
       // A step may hand the column on to other places.
-      for (Places found = follow(*recursion->start, trace); std::exchange(places, found) != found || !trace.shared.contains(recursion->number);) {
+      for (Places found = follow(*recursion->start, trace);
+           std::exchange(places, found) != found || !trace.shared.contains(recursion->number);) {
         trace.shared[recursion->number] = places;
         found.merge(follow(*recursion->step, trace));
       }

@@ -194,7 +194,8 @@ class Explainer {
 
   Plan outer_values_of(const Join& join) const {
     Schema columns;
-    for (const auto& [parameter, value] : join.correlations) columns.push_back({"outer " + sql({value}), value.type});
+    for (const auto& [parameter, value] : join.correlations)
+      columns.push_back({"outer " + sql({value}), value.type});
     columns.push_back({"outer row", expr::kInteger});
     return {Opaque{"the outer values"}, std::move(columns)};
   }
@@ -208,7 +209,9 @@ class Explainer {
     if (on_demand) joined = for_many_values(join, outer_values_of(join), {});
     line("{}{}{}:", kKinds[static_cast<size_t>(join.kind)],
          join.partner.empty() ? "" : ", inside each partition unless the other side is small",
-         joined ? ", run for many outer values at once" : on_demand ? ", run for each outer value" : "");
+         joined      ? ", run for many outer values at once"
+         : on_demand ? ", run for each outer value"
+                     : "");
     Names right = nested(joined ? *joined : on_demand ? *join.right : uncorrelated_right(join));
     right.resize(join.right_types.size());
     names_.insert(names_.end(), right.begin(), right.end());

@@ -16,7 +16,9 @@ namespace {
 // Whether values that are equal are also the same.
 bool is_plain(Type type) { return !expr::is_spelled(type) && !expr::is_float(type); }
 
-Expr bigint(uint64_t value) { return expr::constant(expr::kBigint, static_cast<int64_t>(std::min<uint64_t>(value, INT64_MAX))); }
+Expr bigint(uint64_t value) {
+  return expr::constant(expr::kBigint, static_cast<int64_t>(std::min<uint64_t>(value, INT64_MAX)));
+}
 
 class Rewriter {
  public:
@@ -31,7 +33,8 @@ class Rewriter {
       if (is_correlated(join_, *scalar.plan)) return std::nullopt;
     }
     std::span<const Op> ops = subquery.ops;
-    if (!(is_correlated(join_, start) ? start_with_union(std::move(start)) : start_at_filter(std::move(start), ops)))
+    if (!(is_correlated(join_, start) ? start_with_union(std::move(start))
+                                      : start_at_filter(std::move(start), ops)))
       return std::nullopt;
     for (const Op& written : ops) {
       Op op = written;
@@ -59,7 +62,8 @@ class Rewriter {
       if (!rewritten) return false;
       *input = std::move(*rewritten);
     }
-    start.source_columns.insert(start.source_columns.begin(), outer_.source_columns.begin(), outer_.source_columns.end());
+    start.source_columns.insert(start.source_columns.begin(), outer_.source_columns.begin(),
+                                outer_.source_columns.end());
     start.types = types_of(start.source_columns);
     plan_ = std::move(start);
     keys_ = {number()};
@@ -103,7 +107,8 @@ class Rewriter {
       if (!sides || !sides->first.is_column() || !is_plain(sides->first.type)) continue;
       keys_.push_back(shift_columns(sides->first, front_));
       const Expr& outer = sides->second;
-      const bool is_widened = outer.is_call("cast") && expr::is_fixed(outer.type) && expr::widens(outer.args[0].type, outer.type);
+      const bool is_widened =
+          outer.is_call("cast") && expr::is_fixed(outer.type) && expr::widens(outer.args[0].type, outer.type);
       if (const Expr& bare = is_widened ? outer.args[0] : outer; bare.kind == Expr::Kind::kParameter)
         settled.insert(bare.index);
     }
@@ -133,7 +138,8 @@ class Rewriter {
         if (!limits.is_null(row) && (!furthest || compare_values(limits, row, limits, *furthest) * sign > 0))
           furthest = row;
       }
-      if (furthest) implied.push_back(expr::call(sign < 0 ? ">=" : "<=", {column, expr::constant(limits, *furthest)}));
+      if (furthest)
+        implied.push_back(expr::call(sign < 0 ? ">=" : "<=", {column, expr::constant(limits, *furthest)}));
     }
   }
 
@@ -219,7 +225,8 @@ class Rewriter {
     for (uint32_t i = first_own; i < width; ++i) {
       Expr value = plan_->column(i);
       if (has_one_row)
-        value = expr::assign(expr::call("coalesce", {value, empty_state(aggregate.states[i - first_own])}), value.type);
+        value = expr::assign(expr::call("coalesce", {value, empty_state(aggregate.states[i - first_own])}),
+                             value.type);
       project.values.push_back(std::move(value));
     }
     plan_->add(std::move(project));
@@ -230,7 +237,9 @@ class Rewriter {
   }
 
   bool add(const Limit& limit) {
-    const auto is_count = [](const Expr& value) { return value.is_null() || (value.is_constant() && value.as<int64_t>() >= 0); };
+    const auto is_count = [](const Expr& value) {
+      return value.is_null() || (value.is_constant() && value.as<int64_t>() >= 0);
+    };
     if (!is_count(limit.count) || !is_count(limit.offset)) return false;
     const uint64_t offset = row_offset(limit);
     const uint64_t count = row_count(limit).value_or(UINT64_MAX);
@@ -250,8 +259,9 @@ class Rewriter {
     Project same{plan_->columns()};
     plan_->add(Window{keys_, std::move(order), {{"row_number", expr::kBigint}}});
     const Expr place = plan_->column(plan_->width() - 1);
-    plan_->add(Filter{expr::conjunction({expr::call(">", {place, bigint(offset)}),
-                                         expr::call("<=", {place, bigint(limit.ends() ? offset + count : count)})})});
+    plan_->add(Filter{
+        expr::conjunction({expr::call(">", {place, bigint(offset)}),
+                           expr::call("<=", {place, bigint(limit.ends() ? offset + count : count)})})});
     plan_->add(std::move(same));
     return true;
   }
@@ -261,7 +271,7 @@ class Rewriter {
   const Batch& known_;
   uint32_t front_;
   std::optional<Plan> plan_;
-  std::vector<Expr> keys_;           // Two rows agree in these exactly if they have the same number.
+  std::vector<Expr> keys_;          // Two rows agree in these exactly if they have the same number.
   uint64_t rows_max_ = UINT64_MAX;  // For one number.
   bool is_sorted_ = false;
 };

@@ -32,8 +32,9 @@ std::optional<expr::State::Kind> combining_kind(const expr::State& state);
 // then the plan's last column.
 bool add_decorrelated(Plan& plan, const Join& join);
 // The right side of a join that is run on demand, as one plan that answers for many values of its
-// correlations. Nothing unless it compares one of them for equality. `outer` gives them, and then an integer that
-// numbers the rows from zero. The result has that number as one more column. `known` are its rows, if any.
+// correlations. Nothing unless it compares one of them for equality. `outer` gives them, and then an integer
+// that numbers the rows from zero. The result has that number as one more column. `known` are its rows, if
+// any.
 std::optional<Plan> for_many_values(const Join& join, const Plan& outer, const Batch& known);
 // Whether they use a correlation of the join.
 bool is_correlated(const Join& join, const Expr& value);

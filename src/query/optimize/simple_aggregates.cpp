@@ -11,28 +11,33 @@ using expr::State;
 
 // As `x + 1` follows from `x`, and a constant from anything.
 bool follows_from_others(const Expr& key, std::span<const Expr> keys) {
-  if (key.is_column() || expr::tells_equals_apart(key) || has_spellings(key) || expr::is_float(key.type)) return false;
+  if (key.is_column() || expr::tells_equals_apart(key) || has_spellings(key) || expr::is_float(key.type))
+    return false;
   return std::ranges::all_of(expr::columns_used(key), [&](uint32_t column) {
-    return std::ranges::any_of(keys, [&](const Expr& other) { return other.is_column() && other.index == column; });
+    return std::ranges::any_of(keys,
+                               [&](const Expr& other) { return other.is_column() && other.index == column; });
   });
 }
 
 // Whether it adds a constant to an integer that has been widened enough for that never to overflow.
 bool is_safe_offset(const Expr& value) {
-  if ((!value.is_call("+") && !value.is_call("-")) || value.type != expr::kInteger || value.args.size() != 2) return false;
+  if ((!value.is_call("+") && !value.is_call("-")) || value.type != expr::kInteger || value.args.size() != 2)
+    return false;
   const Expr& term = value.args[0];
   const Expr& offset = value.args[1];
-  return term.is_call("cast") && term.args[0].type == expr::kSmallint && offset.is_constant() && !offset.is_null() &&
-         std::abs(int64_t{offset.as<int32_t>()}) <= INT16_MAX;
+  return term.is_call("cast") && term.args[0].type == expr::kSmallint && offset.is_constant() &&
+         !offset.is_null() && std::abs(int64_t{offset.as<int32_t>()}) <= INT16_MAX;
 }
 
 // A quotient is NULL only if one of its terms is, and its sum meets any error.
 std::optional<State> cheaper_count(const State& count, std::span<const State> states) {
-  if (count.kind != State::Kind::kCount || count.distinct || count.inputs.empty() || !count.inputs[0].is_call("/") ||
-      count.inputs[0].type != expr::kNumeric || std::ranges::count(states, State{State::Kind::kSum, count.inputs, count.filter}) == 0)
+  if (count.kind != State::Kind::kCount || count.distinct || count.inputs.empty() ||
+      !count.inputs[0].is_call("/") || count.inputs[0].type != expr::kNumeric ||
+      std::ranges::count(states, State{State::Kind::kSum, count.inputs, count.filter}) == 0)
     return std::nullopt;
   const std::vector<Expr>& terms = count.inputs[0].args;
-  return State{count.kind, {expr::call("case", {expr::call("is not null", {terms[1]}), terms[0]})}, count.filter};
+  return State{
+      count.kind, {expr::call("case", {expr::call("is not null", {terms[1]}), terms[0]})}, count.filter};
 }
 
 class Simplifier {
@@ -71,13 +76,15 @@ class Simplifier {
   }
 
   Expr of_states(const State& state) {
-    if (state.distinct || state.kind > State::Kind::kSum || state.inputs.empty() || !is_safe_offset(state.inputs[0]))
+    if (state.distinct || state.kind > State::Kind::kSum || state.inputs.empty() ||
+        !is_safe_offset(state.inputs[0]))
       return column_of(state);
     const Expr& sum = state.inputs[0];
     const std::vector<Expr>& term = sum.args[0].args;
     Expr count = column_of({State::Kind::kCount, term, state.filter});
     if (state.kind == State::Kind::kCount) return count;
-    return expr::call(sum.function, {column_of({State::Kind::kSum, term, state.filter}), expr::call("*", {count, sum.args[1]})});
+    return expr::call(sum.function, {column_of({State::Kind::kSum, term, state.filter}),
+                                     expr::call("*", {count, sum.args[1]})});
   }
 
   Aggregate aggregate_;
@@ -90,7 +97,8 @@ bool keeps_only_first(const Filter& filter, uint32_t place) {
   using enum expr::Bound::Relation;
   for (const Expr& term : expr::conjuncts(filter.condition)) {
     const std::optional<expr::Bound> bound = expr::as_bound(term);
-    if (!bound || bound->column != place || bound->values.size() != 1 || bound->relation > kLessOrEqual) continue;
+    if (!bound || bound->column != place || bound->values.size() != 1 || bound->relation > kLessOrEqual)
+      continue;
     if (bound->values[0].as<int64_t>() <= (bound->relation == kLess ? 2 : 1)) return true;
   }
   return false;
@@ -114,8 +122,9 @@ void keep_first_rows(Plan& plan) {
   for (auto op = plan.ops.begin(); op != plan.ops.end(); types = types_after(*op++, std::move(types))) {
     const auto* window = std::get_if<Window>(&*op);
     const auto* filter = window && op + 1 != plan.ops.end() ? std::get_if<Filter>(&op[1]) : nullptr;
-    if (!filter || window->calls.size() != 1 || window->calls[0].name != "row_number" || window->partition.empty() ||
-        std::ranges::any_of(window->partition, has_spellings) || !keeps_only_first(*filter, types.size()))
+    if (!filter || window->calls.size() != 1 || window->calls[0].name != "row_number" ||
+        window->partition.empty() || std::ranges::any_of(window->partition, has_spellings) ||
+        !keeps_only_first(*filter, types.size()))
       continue;
     Sort first{.distinct_keys = static_cast<uint32_t>(window->partition.size())};
     for (const Expr& key : window->partition) first.keys.push_back({key});

@@ -43,10 +43,12 @@ bool stays_in_partition(const Op& op, const Lineage& lineage) {
   return keys ? lineage.colocates(*keys) : works_row_by_row(op);
 }
 
-// Whether the first operator keeps a row for each key inside the partitions, and a later one undoes its order.
+// Whether the first operator keeps a row for each key inside the partitions, and a later one undoes its
+// order.
 bool picks_in_partition(std::span<const Op> ops, const Lineage& lineage) {
   const auto* sort = std::get_if<Sort>(&ops.front());
-  if (!sort || sort->distinct_keys == 0 || sort->limit || !lineage.colocates(distinct_keys(*sort))) return false;
+  if (!sort || sort->distinct_keys == 0 || sort->limit || !lineage.colocates(distinct_keys(*sort)))
+    return false;
   const auto next = std::ranges::find_if_not(ops.subspan(1), works_row_by_row);
   if (next == ops.end()) return false;
   const auto* window = std::get_if<Window>(&*next);

@@ -49,7 +49,8 @@ struct Shared {
   size_t depth;  // Of the plans inside one another there.
 };
 
-// WITH RECURSIVE: the rows of `start`, and then those that `step` makes of the latest ones, until it makes none.
+// WITH RECURSIVE: the rows of `start`, and then those that `step` makes of the latest ones, until it makes
+// none.
 struct Recursion {
   uint32_t number;  // Within the statement.
   std::string name;
@@ -72,7 +73,8 @@ struct Opaque {
   std::shared_ptr<const catalog::ReferenceTable> reference_table;  // If the rows are such a table's.
 };
 
-using Source = std::variant<TableScan, ViewScan, Values, Series, Append, Shared, Recursion, LatestRows, Opaque>;
+using Source =
+    std::variant<TableScan, ViewScan, Values, Series, Append, Shared, Recursion, LatestRows, Opaque>;
 
 struct Plan {
   // A subquery that is run first. Its one value replaces a parameter throughout the plan.

@@ -106,9 +106,11 @@ TEST(LargeQuery, GivesTheSameAnswerInLittleMemory) {
 TEST(LargeQuery, PercentilesOfAGroupThatDoesNotFitSpill) {
   LargeQueries cluster;
   const auto query = [](std::string_view keys) {
-    return fmt::format(R"(SELECT percentile_cont(0.37) WITHIN GROUP (ORDER BY v), percentile_disc(0.9) WITHIN GROUP (ORDER BY v DESC),
+    return fmt::format(
+        R"(SELECT percentile_cont(0.37) WITHIN GROUP (ORDER BY v), percentile_disc(0.9) WITHIN GROUP (ORDER BY v DESC),
                                  mode() WITHIN GROUP (ORDER BY v / 3), avg(v::float8), count(*)
-                          FROM (SELECT id, n * 100 + i AS v FROM t, generate_series(1, 30) i) s {})", keys);
+                          FROM (SELECT id, n * 100 + i AS v FROM t, generate_series(1, 30) i) s {})",
+        keys);
   };
   for (const std::string_view keys : {"", "GROUP BY id < 490"}) {
     cluster.sql("RESET ALL");
@@ -126,20 +128,23 @@ TEST(LargeQuery, GroupsAreRightWhetherOrNotTheyRepeat) {
   for (const int groups : {300, 3000, 60'000}) {
     EXPECT_THAT(cluster.sql(fmt::format(R"(SELECT count(*), min(c), max(c) FROM (SELECT count(*) c FROM
         (SELECT ((extract(epoch FROM ts) * 1000)::bigint % 86400000 * 10 + i) * 7 % {} AS k FROM t, generate_series(0, 9) i) s
-        GROUP BY nullif(k % 3, 0), 'key ' || nullif(k / 3, 5)) g)", groups)),
+        GROUP BY nullif(k % 3, 0), 'key ' || nullif(k / 3, 5)) g)",
+                                        groups)),
                 ElementsAre(fmt::format("{0} | {1} | {1}", groups, kRows * 10 / groups)));
   }
 }
 
 TEST(LargeQuery, ACorrelatedSubqueryScansItsTableAFewTimesForAllOuterRows) {
   LargeQueries cluster;
-  const Lines expected = cluster.sql(R"(SELECT count(*) FROM t LEFT JOIN u ON u.id = t.id AND u.ts BETWEEN t.ts AND t.ts + interval '0.6 s'
+  const Lines expected = cluster.sql(
+      R"(SELECT count(*) FROM t LEFT JOIN u ON u.id = t.id AND u.ts BETWEEN t.ts AND t.ts + interval '0.6 s'
                                         WHERE u.id IS NULL)");
   for (const std::string_view memory : {"0", "64kB"}) {
     cluster.sql(fmt::format("SET work_mem = '{}'", memory));
     const int64_t lanes = cluster.metric("query_lanes_total");
     EXPECT_EQ(cluster.sql(R"(SELECT count(*) FROM t WHERE NOT EXISTS
-                             (SELECT FROM u WHERE u.id = t.id AND u.ts BETWEEN t.ts AND t.ts + interval '0.6 s'))"), expected);
+                             (SELECT FROM u WHERE u.id = t.id AND u.ts BETWEEN t.ts AND t.ts + interval '0.6 s'))"),
+              expected);
     EXPECT_LT(cluster.metric("query_lanes_total") - lanes, kRows / 10);
   }
 }
@@ -150,7 +155,9 @@ TEST(LargeQuery, TheLatestRowsOfSomeKeysNeedNoOlderFiles) {
   const auto scanned_by = [&](std::string_view ids, const Lines& expected) {
     const int64_t before = cluster.metric("query_rows_scanned_total");
     EXPECT_EQ(cluster.sql(fmt::format(R"(SELECT count(*), sum(n) FROM (VALUES {}) k (id),
-        LATERAL (SELECT n FROM t WHERE t.id = k.id AND ts::text <> '' ORDER BY ts DESC LIMIT 1) latest)", ids)), expected);
+        LATERAL (SELECT n FROM t WHERE t.id = k.id AND ts::text <> '' ORDER BY ts DESC LIMIT 1) latest)",
+                                      ids)),
+              expected);
     return cluster.metric("query_rows_scanned_total") - before;
   };
   // The last of id 1 is the 5,501st record, and a third of its twelve are of the last day.

@@ -23,7 +23,8 @@ Admission::Admission(Runtime& runtime)
       trials_(runtime, kTrialsMax, 0, waiting_),
       cheap_jobs_(runtime, runtime.worker_count(), kCheapTurnMax, runtime.metrics()["query_jobs_waiting"]),
       // One more, so that a worker has a job while the loop hands out its next.
-      dear_jobs_(runtime, runtime.worker_count() + 1, kDearTurnMax, runtime.metrics()["query_jobs_waiting"]) {}
+      dear_jobs_(runtime, runtime.worker_count() + 1, kDearTurnMax, runtime.metrics()["query_jobs_waiting"]) {
+}
 
 void Admission::check_room() const {
   if (waiting_ >= static_cast<int64_t>(kWaitingMax))

@@ -27,8 +27,9 @@ class Admission {
   Task<Turn> enter_trial(std::string user);
 
   // Runs a job of any query on one of this node's workers, as offload_stoppable() would. Jobs wait here, and
-  // not in the workers' queue. Cheap and dear queries have places of their own, so neither wait for the others.
-  // Returns the job's processor time, which is added to QueryMemory::time_taken and to the user's share.
+  // not in the workers' queue. Cheap and dear queries have places of their own, so neither wait for the
+  // others. Returns the job's processor time, which is added to QueryMemory::time_taken and to the user's
+  // share.
   Task<Duration> run_job(MemoryPtr query, std::function<void()> work);
 
  private:

@@ -26,7 +26,8 @@ std::vector<Rows> Split::by(const Batch& keys) const {
 }
 
 void Split::deal(const expr::GroupList& groups, std::span<expr::GroupPile> piles) const {
-  for (size_t part = 0; const Rows& chosen : by(groups.keys)) piles[part++].add(groups.keys, groups.states, chosen);
+  for (size_t part = 0; const Rows& chosen : by(groups.keys))
+    piles[part++].add(groups.keys, groups.states, chosen);
 }
 
 std::vector<Batch> Split::of_groups(const expr::Aggregation& groups, size_t begin, size_t end) const {
@@ -50,14 +51,16 @@ std::vector<Batch> Split::of_input(const Op& op, const Batch& input) const {
   std::vector<expr::GroupPile> piles;
   while (piles.size() < parts) piles.emplace_back(like);
   for (size_t row = 0; row < input.rows; ++row) deal(decode_groups(like, input, row), piles);
-  for (expr::GroupPile& pile : piles) batches.push_back(pile.size() == 0 ? Batch() : encode_groups(pile.take()));
+  for (expr::GroupPile& pile : piles)
+    batches.push_back(pile.size() == 0 ? Batch() : encode_groups(pile.take()));
   return batches;
 }
 
 Batch encode_groups(const expr::GroupList& groups) {
   Buffer bytes;
   groups.save(bytes);
-  if (bytes.size() > UINT32_MAX) throw Error(sqlstate::kLimitExceeded, "the states of some groups exceed 4 GiB");
+  if (bytes.size() > UINT32_MAX)
+    throw Error(sqlstate::kLimitExceeded, "the states of some groups exceed 4 GiB");
   Buffer offsets;
   offsets.put(uint32_t{0});
   offsets.put(static_cast<uint32_t>(bytes.size()));

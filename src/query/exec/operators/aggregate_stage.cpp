@@ -1,7 +1,7 @@
 // An aggregate that gives finished groups.
 //
-// One that merges many groups divides them by key into parts, each with a table that fits the processor's cache.
-// A part's groups wait in a pile until they are worth a visit to its table.
+// One that merges many groups divides them by key into parts, each with a table that fits the processor's
+// cache. A part's groups wait in a pile until they are worth a visit to its table.
 //
 // Whenever all this takes too much memory it is emptied to disk, by other parts, to be merged at the end.
 #include "expr/percentiles.h"
@@ -21,7 +21,10 @@ constexpr uint32_t kLargeGroupDepth = 1;
 class AggregateStage : public Stage {
  public:
   AggregateStage(const Aggregate& aggregate, Room room)
-      : aggregate_(aggregate), room_(std::move(room)), none_(aggregate.keys, aggregate.states), tables_(1, none_) {}
+      : aggregate_(aggregate),
+        room_(std::move(room)),
+        none_(aggregate.keys, aggregate.states),
+        tables_(1, none_) {}
 
   void push(Chunk input) override {
     // Only now is it known that the groups so far are not all.
@@ -72,7 +75,8 @@ class AggregateStage : public Stage {
   bool has_percentiles() const { return std::ranges::any_of(aggregate_.states, expr::is_percentile); }
 
   bool is_full() const {
-    const bool can_divide = !piles_.empty() || tables_[0].size() > 1 || (has_percentiles() && !aggregate_.keys.empty());
+    const bool can_divide =
+        !piles_.empty() || tables_[0].size() > 1 || (has_percentiles() && !aggregate_.keys.empty());
     return can_divide && !percentiles_ && Overflow::is_due(room_, group_bytes());
   }
 
@@ -82,14 +86,16 @@ class AggregateStage : public Stage {
         !has_percentiles() || !room_.memory->is_crowded_by(group_bytes()))
       return false;
     size_t bytes = 0;
-    for (const expr::Accumulator& state : tables_[0].states()) bytes += expr::is_percentile(state.state()) ? state.memory_bytes() : 0;
+    for (const expr::Accumulator& state : tables_[0].states())
+      bytes += expr::is_percentile(state.state()) ? state.memory_bytes() : 0;
     return percentiles_ || bytes > group_bytes() / 8 * 7;
   }
 
   void add(Chunk input) {
     group_bytes_.reset();
     if (aggregate_.phase == Phase::kWhole)
-      return input.is_summary ? tables_[0].add_summaries(input.batch) : tables_[0].add(input.batch, input.selection());
+      return input.is_summary ? tables_[0].add_summaries(input.batch)
+                              : tables_[0].add(input.batch, input.selection());
     const Batch encoded = std::move(input).dense();
     for (size_t row = 0; row < encoded.rows; ++row) {
       if (piles_.empty() && !percentiles_ && tables_[0].size() >= cached_groups_max(*room_.memory)) divide();
@@ -102,7 +108,8 @@ class AggregateStage : public Stage {
     const expr::Aggregation whole = std::move(tables_[0]);
     tables_ = std::vector(kParts, none_);
     const Batch keys = whole.groups().keys();
-    for (const Rows& chosen : Split{kParts, kPartsSalt}.by(keys)) piles_.emplace_back(like_).add(keys, whole.states(), chosen);
+    for (const Rows& chosen : Split{kParts, kPartsSalt}.by(keys))
+      piles_.emplace_back(like_).add(keys, whole.states(), chosen);
   }
 
   bool merge_a_high_pile() {
@@ -127,7 +134,8 @@ class AggregateStage : public Stage {
     const size_t count = overflow_ ? 4 * kStepRows : kStepRows;
     const size_t begin = std::exchange(given_, std::min(given_ + count, table.size()));
     if (overflow_) {
-      for (size_t part = 0; const Batch& some : overflow_->split().of_groups(table, begin, given_)) overflow_->add(part++, some);
+      for (size_t part = 0; const Batch& some : overflow_->split().of_groups(table, begin, given_))
+        overflow_->add(part++, some);
       return {};
     }
     if (!has_percentiles() && table.size() > count) return {table.finish(row_range(begin, given_))};

@@ -55,7 +55,8 @@ class PartialAggregate : public Stage {
   void push(Chunk input) override {
     // Only now is it known that the groups so far are not all.
     if (const bool outgrown = has_outgrown_cache(); outgrown || is_full()) {
-      if (outgrown && (rows_ - groups_.size()) * kWorthwhileShare < rows_) rows_to_pass_ = kPassedTables * groups_.size();
+      if (outgrown && (rows_ - groups_.size()) * kWorthwhileShare < rows_)
+        rows_to_pass_ = kPassedTables * groups_.size();
       waiting_ = std::move(input);
       emptying_ = true;
     } else {
@@ -84,13 +85,14 @@ class PartialAggregate : public Stage {
 
  private:
   bool has_outgrown_cache() const {
-    return !may_grow_ && groups_.size() >= cached_groups_max(*memory_) && rows_ < kStrongReduction * groups_.size();
+    return !may_grow_ && groups_.size() >= cached_groups_max(*memory_) &&
+           rows_ < kStrongReduction * groups_.size();
   }
 
   bool is_full() const {
     const size_t bytes = groups_.memory_bytes();
-    return groups_.size() > 0 &&
-           (bytes > std::min(memory_->work_bytes() / kPartialShare, kPartialBytesMax) || memory_->is_crowded_by(bytes));
+    return groups_.size() > 0 && (bytes > std::min(memory_->work_bytes() / kPartialShare, kPartialBytesMax) ||
+                                  memory_->is_crowded_by(bytes));
   }
 
   void add(Chunk input) {

@@ -48,7 +48,9 @@ class SortStage : public Stage {
   }
 
   const Column* cutoff() const override { return contender_ ? &cutoff_ : nullptr; }
-  std::optional<Batch> front_runners() const override { return front_runners_.transform(&FrontRunners::best); }
+  std::optional<Batch> front_runners() const override {
+    return front_runners_.transform(&FrontRunners::best);
+  }
   bool satisfied() const override { return finished_; }
   size_t memory_bytes() const override {
     return unsorted_.memory_bytes() + run_bytes_ + (merge_ ? merge_->memory_bytes() : 0) +

@@ -4,7 +4,8 @@
 
 namespace millrace::query {
 
-SpilledPercentiles::SpilledPercentiles(const Aggregate& aggregate, const Room& room) : key_count_(aggregate.keys.size()) {
+SpilledPercentiles::SpilledPercentiles(const Aggregate& aggregate, const Room& room)
+    : key_count_(aggregate.keys.size()) {
   for (size_t place = 0; place < aggregate.states.size(); ++place) {
     const expr::State& state = aggregate.states[place];
     if (!expr::is_percentile(state)) continue;
@@ -47,12 +48,14 @@ bool SpilledPercentiles::work() {
 }
 
 void SpilledPercentiles::put_results(Batch& finished) {
-  for (Percentile& percentile : percentiles_) finished.columns[key_count_ + percentile.state] = percentile.picker->finish();
+  for (Percentile& percentile : percentiles_)
+    finished.columns[key_count_ + percentile.state] = percentile.picker->finish();
 }
 
 size_t SpilledPercentiles::memory_bytes() const {
   size_t bytes = 0;
-  for (const Percentile& percentile : percentiles_) bytes += percentile.sort ? percentile.sort->memory_bytes() : 0;
+  for (const Percentile& percentile : percentiles_)
+    bytes += percentile.sort ? percentile.sort->memory_bytes() : 0;
   return bytes;
 }
 

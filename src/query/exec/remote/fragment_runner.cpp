@@ -111,7 +111,7 @@ class FragmentRunner {
     if (!shards_) shards_ = std::make_shared<Shards>(shuffle, work_->memory);
     for (const Bytes& page : std::exchange(unsent_, {})) {
       co_await engine_.admission.run_job(work_->memory,
-                       [shards = shards_, page] { shards->add(from_bytes<Batch>(page)); });
+                                         [shards = shards_, page] { shards->add(from_bytes<Batch>(page)); });
     }
   }
 

@@ -118,7 +118,8 @@ class FragmentWorker {
     if (!reader_ && (fragment_.per_partition || !open_next_portion())) return pipeline_->feed(std::nullopt);
     if (fragment_.race) follow_race();
     if (keeps_latest_ && reader_->is_between_parts()) {
-      if (const std::optional<Batch> found = pipeline_->front_runners(*keeps_latest_)) reader_->stop_seeking(*found);
+      if (const std::optional<Batch> found = pipeline_->front_runners(*keeps_latest_))
+        reader_->stop_seeking(*found);
     }
     if (advance_summaries()) return;
     std::optional<Batch> batch = reader_->next();

@@ -1,7 +1,7 @@
 #include "query/exec/remote/portion_reader.h"
 
-#include "column/kernels.h"
 #include "column/flags.h"
+#include "column/kernels.h"
 #include "expr/group_table.h"
 #include "expr/rewrite.h"
 #include "lsm/summary.h"
@@ -19,8 +19,13 @@ uint32_t place_of(const Fragment& fragment, uint32_t column) {
 
 PortionReader::PortionReader(const Fragment& fragment, const partition::TableDef& table, Portion portion,
                              const MemoryPtr& memory, size_t readers, lsm::Sieve sieve)
-    : fragment_(fragment), table_(table), pages_(std::move(portion.pages)), parts_(std::move(portion.parts)),
-      scan_(fragment.scan), sieve_(std::move(sieve)), holding_(memory) {
+    : fragment_(fragment),
+      table_(table),
+      pages_(std::move(portion.pages)),
+      parts_(std::move(portion.parts)),
+      scan_(fragment.scan),
+      sieve_(std::move(sieve)),
+      holding_(memory) {
   if (fragment.aside) {
     auto aside = std::make_unique<partition::AsideReader>(table, *portion.aside.value,
                                                           memory->limit_bytes() / 2 / readers);
@@ -139,15 +144,16 @@ void PortionReader::narrow(lsm::Bound bound) {
 
 void PortionReader::stop_seeking(const Batch& found) {
   if (parts_.empty()) return;
-  const Rows settled = rows_where(found.rows, [times = found.columns[1].as<int64_t>(), end = micros(parts_.back().extent.end)](size_t row) {
-    return times[row] >= end;
-  });
+  const Rows settled =
+      rows_where(found.rows, [times = found.columns[1].as<int64_t>(), end = micros(parts_.back().extent.end)](
+                                 size_t row) { return times[row] >= end; });
   if (settled.empty()) return;
   expr::GroupTable keys({found.columns[0].type});
   Rows groups;
   keys.assign({{found.columns[0].take(settled)}, settled.size()}, groups);
   keys.find(sought_->values, groups);
-  const Rows open = rows_where(groups.size(), [at = groups.data()](size_t row) { return at[row] == expr::GroupTable::kNoGroup; });
+  const Rows open = rows_where(
+      groups.size(), [at = groups.data()](size_t row) { return at[row] == expr::GroupTable::kNoGroup; });
   if (open.size() < groups.size()) sought_bounds_.clear();
   sought_->values = sought_->values.take(open);
 }
@@ -161,11 +167,13 @@ lsm::Sieve sieve_for(const Fragment& fragment) {
     return expr::can_fail(term) || std::ranges::any_of(expr::columns_used(term), is_field);
   });
   // Storage tries the bounds anyway.
-  if (std::ranges::all_of(terms, [](const Expr& term) { return expr::as_bound(term).has_value(); })) return {};
+  if (std::ranges::all_of(terms, [](const Expr& term) { return expr::as_bound(term).has_value(); }))
+    return {};
   const Expr condition = expr::conjunction(std::move(terms));
   const std::set<uint32_t> used = expr::columns_used(condition);
   if (used.size() == fragment.scan.columns.size()) return {};
-  return {{used.begin(), used.end()}, [test = expr::Evaluator(condition)](const Batch& rows) { return test.filter(rows); }};
+  return {{used.begin(), used.end()},
+          [test = expr::Evaluator(condition)](const Batch& rows) { return test.filter(rows); }};
 }
 
 // The table may have gained columns since the query was planned, and they come before aside_reason.

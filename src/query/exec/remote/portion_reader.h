@@ -56,7 +56,8 @@ class PortionReader {
   Holding holding_;
 };
 
-// The part of the fragment's first filter that storage may try early. It is empty if that would spare nothing.
+// The part of the fragment's first filter that storage may try early. It is empty if that would spare
+// nothing.
 lsm::Sieve sieve_for(const Fragment& fragment);
 
 }  // namespace millrace::query

@@ -116,7 +116,7 @@ class Shuffle {
     const auto shards = std::make_shared<Shards>(*fragment_.shuffle, run_.memory);
     for (const Bytes& page : std::exchange(answered_, {})) {
       co_await engine_.admission.run_job(run_.memory,
-                       [shards, page] { shards->add(from_bytes<Batch>(page)); });
+                                         [shards, page] { shards->add(from_bytes<Batch>(page)); });
     }
     const Shelved place{engine_.rpc.self(), engine_.runtime().random()};
     engine_.shuffle_buffer.put(place.number, shards);

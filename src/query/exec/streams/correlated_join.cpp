@@ -53,7 +53,8 @@ class CorrelatedJoin : public Stream {
     tuple_of_values_ = expr::Projection(values);
     tuple_types_ = types_of_values(values);
     answers_many_ = for_many_values(join, plan_of(BatchBuilder(value_types_).view()), {}).has_value();
-    reads_ahead_ = answers_many_ && run.memory->allowance().may_spill;  // Otherwise the input may have no end.
+    reads_ahead_ =
+        answers_many_ && run.memory->allowance().may_spill;  // Otherwise the input may have no end.
     join.settle();
     plan_join(std::move(join));
     forget();
@@ -194,8 +195,8 @@ class CorrelatedJoin : public Stream {
     co_return as_column(numbers);
   }
 
-  // False if that takes too much memory, or some value makes it fail. The error may be one that no tuple's own
-  // run would meet.
+  // False if that takes too much memory, or some value makes it fail. The error may be one that no tuple's
+  // own run would meet.
   Task<bool> answer_all(const Batch& values, RowSpan needed, uint32_t first) {
     Batch outer = values.take(needed);
     Rows numbers(needed.begin(), needed.end());
@@ -216,7 +217,8 @@ class CorrelatedJoin : public Stream {
       co_return false;
     }
     co_await admission.run_job(run_.memory, [rows] {
-      *rows = rows->take(sorted_rows(*rows, std::array{SortKey{static_cast<uint32_t>(rows->columns.size() - 1)}}));
+      *rows = rows->take(
+          sorted_rows(*rows, std::array{SortKey{static_cast<uint32_t>(rows->columns.size() - 1)}}));
     });
     keep_result(std::move(*rows));
     co_return true;

@@ -58,8 +58,9 @@ class RecursionStream : public Stream {
       }
       if (seen_) rows = co_await without_repeats(std::move(*rows));
       if (rows->rows == 0) continue;
-      latest_.push_back(co_await (rows->memory_bytes() <= kLightBytes ? keep(runtime_, run_.memory, to_bytes(*rows))
-                                                                      : keep(runtime_, run_.memory, *rows)));
+      latest_.push_back(co_await (rows->memory_bytes() <= kLightBytes
+                                      ? keep(runtime_, run_.memory, to_bytes(*rows))
+                                      : keep(runtime_, run_.memory, *rows)));
       co_return rows;
     }
   }
@@ -67,8 +68,8 @@ class RecursionStream : public Stream {
  private:
   Task<Batch> without_repeats(Batch rows) {
     const auto unseen = std::make_shared<Batch>();
-    co_await run_.engine.admission.run_job(run_.memory,
-                                           [unseen, seen = seen_, rows] { *unseen = unseen_rows(*seen, rows); });
+    co_await run_.engine.admission.run_job(
+        run_.memory, [unseen, seen = seen_, rows] { *unseen = unseen_rows(*seen, rows); });
     holding_.set(seen_->memory_bytes());
     co_return *unseen;
   }

@@ -231,7 +231,9 @@ class PlanStream : public Stream {
             [](const TableScan&) -> std::unique_ptr<Stream> { panic("a scan has open_scan()"); },
             [&](const Shared& shared) { return open_shared(run_, shared); },
             [&](Recursion& recursion) { return open_recursion(run_, std::move(recursion)); },
-            [](const LatestRows&) -> std::unique_ptr<Stream> { panic("a recursion gives its step the rows"); },
+            [](const LatestRows&) -> std::unique_ptr<Stream> {
+              panic("a recursion gives its step the rows");
+            },
             [&](const ViewScan&) { return open_view(run_, plan_view_read(plan_)); },
             [&](Values& values) { return open_values(run_.engine.runtime(), std::move(values), types); },
             [&](const Series& series) { return open_series(run_.engine.runtime(), series); },
