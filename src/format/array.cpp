@@ -1,6 +1,7 @@
 #include "format/array.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include "base/error.h"
 
@@ -67,6 +68,11 @@ std::string print_array(std::span<const ArrayElement> elements) {
     if (literal.size() > 1) literal += ',';
     if (!element) {
       literal += "NULL";
+      continue;
+    }
+    if (!element->empty() && !absl::EqualsIgnoreCase({element->data(), element->size()}, "null") &&
+        element->find_first_of("{},\"\\ \t\n\r\v\f") == std::string::npos) {
+      literal += *element;
       continue;
     }
     literal += '"';

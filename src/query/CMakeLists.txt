@@ -3,4 +3,3 @@ millrace_layer(query USES millrace_audit millrace_erasure millrace_window millra
                ORDER parse . plan optimize exec/core engine.h exec/spill exec/operators exec/streams exec/remote bind command
                PRECOMPILE audit/event.h catalog/access/login.h expr/evaluator.h window/service.h
                TEST_PRECOMPILE node/tests/simulated_cluster.h query/engine.h)
-target_compile_definitions(query_test PRIVATE MILLRACE_SQL_SCRIPTS="${CMAKE_SOURCE_DIR}/tests/sql")

@@ -37,6 +37,7 @@ class Rewriter {
                                       : start_at_filter(std::move(start), ops)))
       return std::nullopt;
     for (const Op& written : ops) {
+      if (needs_outer_constant(written)) return std::nullopt;
       Op op = written;
       for_each_expr(op, [this](Expr& value) { value = with_values(shift_columns(value, front_), 0); });
       if (!std::visit([this](auto& held) { return add(std::move(held)); }, op)) return std::nullopt;
@@ -46,6 +47,24 @@ class Rewriter {
 
  private:
   Expr number() const { return outer_.column(front_ - 1); }
+
+  bool is_correlated_op(const Op& op) const {
+    Plan alone(Values(), {});
+    alone.ops = {op};
+    return is_correlated(join_, alone);
+  }
+
+  // Whether an outer value may stand where a column cannot: as a fraction, a separator or a frame's offset.
+  bool needs_outer_constant(const Op& op) const {
+    const auto* aggregate = std::get_if<Aggregate>(&op);
+    if (!aggregate)
+      return (std::holds_alternative<Window>(op) || std::holds_alternative<Hop>(op)) && is_correlated_op(op);
+    return std::ranges::any_of(aggregate->states, [this](const expr::State& state) {
+      using enum expr::State::Kind;
+      return (state.distinct || state.kind >= kPercentileCont) && state.inputs.size() > 1 &&
+             is_correlated(join_, state.inputs[1]);
+    });
+  }
 
   // For where the outer values' columns start at `first`.
   Expr with_values(Expr value, uint32_t first) const {
@@ -71,12 +90,7 @@ class Rewriter {
   }
 
   bool start_at_filter(Plan start, std::span<const Op>& ops) {
-    for (; !ops.empty(); ops = ops.subspan(1)) {
-      Plan alone(Values(), {});
-      alone.ops = {ops.front()};
-      if (is_correlated(join_, alone)) break;
-      start.add(ops.front());
-    }
+    for (; !ops.empty() && !is_correlated_op(ops.front()); ops = ops.subspan(1)) start.add(ops.front());
     const auto* filter = ops.empty() ? nullptr : std::get_if<Filter>(&ops.front());
     if (!filter) return false;
     ops = ops.subspan(1);

@@ -160,7 +160,10 @@ Fragment split_off_fragment(Plan& plan) {
 }
 
 std::optional<size_t> op_that_keeps_latest(const Fragment& fragment, const partition::TablePtr& table) {
-  const auto op = std::ranges::find_if_not(fragment.ops, works_row_by_row);
+  // A lookup that has been sent no longer has its dimension's plan.
+  const auto op = std::ranges::find_if(fragment.ops, [](const Op& each) {
+    return std::holds_alternative<Lookup>(each) || !works_row_by_row(each);
+  });
   const auto* sort = op == fragment.ops.end() ? nullptr : std::get_if<Sort>(&*op);
   if (!sort || sort->distinct_keys != 1 || sort->keys.size() < 2 || !sort->keys[1].descending ||
       !fragment.per_partition || !fragment.sought || fragment.sought->columns.size() != 1)

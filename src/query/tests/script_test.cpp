@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-const fs::path kScripts = MILLRACE_SQL_SCRIPTS;
+const fs::path kScripts = "../../tests/sql";  // Unit tests run in the folder of their layer.
 
 std::vector<std::string> scripts() {
   std::vector<std::string> names;

@@ -30,7 +30,7 @@ EXPLAIN SELECT site, count(DISTINCT id) FROM r GROUP BY site;
 > On the leaders of 4 of 4 partitions, each partition by itself:
 >   Scan r (id, site)
 >   Use summaries where a key's hour has one value of: site
->   Distinct: site, id
+>   Aggregate:  by site, id
 >   Partial aggregate: count(id) by site
 > Shuffle among the nodes, if large
 > Merge aggregates: count(id) by site

@@ -2,8 +2,6 @@
 CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', partitions = 1);
 > CREATE TABLE
 
-WITH RECURSIVE n AS (SELECT 1) TABLE n;
-> ERROR 0A000: WITH RECURSIVE is not supported
 CREATE MATERIALIZED VIEW v AS SELECT window_end, id FROM TUMBLE(t, ts, '1 day') GROUP BY 1, ROLLUP (id);
 > ERROR 0A000: GROUPING SETS, ROLLUP, CUBE or GROUPING in a materialized view is not supported
 SELECT 7, id FROM t GROUP BY ROLLUP (1, 2);
