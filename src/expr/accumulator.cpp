@@ -2,6 +2,7 @@
 
 #include "column/flags.h"
 #include "expr/resolve.h"
+#include "expr/rewrite.h"
 #include "expr/runners_up.h"
 #include "expr/states/cells.h"
 #include "expr/unprinted.h"
@@ -16,7 +17,8 @@ Mapping mapping_of(RowSpan groups, Selection from_groups, size_t from_size) {
 }
 
 std::vector<Expr> inputs_of(const State& state) {
-  if (state.kind != State::Kind::kSum || state.distinct || state.inputs[0].type != kNumeric)
+  if (state.kind != State::Kind::kSum || state.distinct || state.inputs[0].type != kNumeric ||
+      columns_used(state.inputs[0]).empty())
     return state.inputs;
   return {make_call(std::string(kUnprinted), kNumeric, state.inputs)};
 }

@@ -44,7 +44,7 @@ def await_idleness(cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("statement", [
     f"SELECT {QUADRATIC}",
-    "SELECT repeat('a', 1000000) LIKE '%' || repeat('a', 100000) || 'b%'",
+    "SELECT repeat('a', 1000000) LIKE '%' || repeat('a_', 50000) || 'b%'",
     "SELECT length(translate(repeat('a', 4000000), repeat('b', 4000000), ''))",
     f"VALUES (1), ({QUADRATIC})",
     f"SELECT 1 LIMIT {QUADRATIC}",

@@ -254,9 +254,9 @@ TEST(LargeQuery, WhatCannotSpillFailsAloneAndGivesItsMemoryBack) {
   const std::string rows = " FROM generate_series(1, 1500000) i";
   EXPECT_THAT(cluster.sql("SELECT count(*) FROM (SELECT i" + rows + " GROUP BY 1) g"),
               ElementsAre("1500000"));
-  const std::string joined = "SELECT length(string_agg('abcdefgh', ''))" + rows;
+  const std::string joined = "SELECT length(string_agg('abcdefgh', '')) FROM generate_series(1, 400000)";
   for (int i = 0; i < 3; ++i) EXPECT_THAT(cluster.sql(joined), ElementsAre(StartsWith("ERROR 53200")));
-  EXPECT_THAT(cluster.sql(joined, 1), ElementsAre("12000000"));
+  EXPECT_THAT(cluster.sql(joined, 1), ElementsAre("3200000"));
   EXPECT_THAT(cluster.sql("SELECT count(*) FROM t"), ElementsAre("6000"));
 }
 
