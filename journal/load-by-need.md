@@ -20,6 +20,12 @@ On three nodes that were suddenly offered 7M records a second, leaders spread on
 | 64 shards on 80 machines | A prototype's finals were up to 73 s late, against 28 s with 4 or 8, since each shard's pull was a scan and more messages |
 | Report at once when the bytes led jump | A single large `COPY` would spread leaders for ten minutes. A loop that is 85% busy for half a second is the trigger instead |
 
+## A first version moved more
+
+With only those changes, 80 machines made 235 moves in 150 s. Each took 0.3 s at the median and 1.1 s at the 90th percentile, and every request needs every partition, so acknowledgements took up to 20 s.
+The slices' scans ran in a class that the meter left out, so the sets spread late. After that, each burst of work or of stolen time made some node look busy beside its followers.
+Now a leader of a whole set spreads it in one step, and any other node must be busy throughout 20 s.
+
 ## What it gained
 
 One run each, on a host whose other cores were compiling: `bench grid --nodes 3 --queries 10 --speed 4.67 --seconds 9 --server-cores 12`, which offers 7M records a second.

@@ -21,7 +21,7 @@ LoadMeter::Totals totals_of(Storage& node) {
   LoadMeter::Totals totals{.loop = used_by("loop"),
                            .loop_waiting = Duration(metrics["loop_waiting_micros_total"]),
                            .writes = used_by("intake") + used_by("flush") + used_by("merge"),
-                           .views = used_by("pane"),
+                           .views = used_by("pane") + used_by("revision"),
                            .records_saved = metrics[R"(records_total{outcome="saved"})"],
                            .records_scanned = metrics["window_records_scanned_total"]};
   for (const consensus::GroupId id : node.groups.awake_groups())

@@ -12,7 +12,7 @@ class LoadMeter {
     Duration loop{};
     Duration loop_waiting{};  // For a processor.
     Duration writes{};        // The workers' time for them.
-    Duration views{};         // And for finals. Revisions take only spare time.
+    Duration views{};         // And for views.
     Duration under_pressure{};
     int64_t records_saved = 0;
     int64_t records_scanned = 0;

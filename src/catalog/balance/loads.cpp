@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <ranges>
 #include <set>
 
 namespace millrace::catalog {
@@ -22,6 +24,8 @@ constexpr double kGatheredWorkMax = 20e6;
 constexpr Duration kSettlingTime = 3 * Load::kMemory;
 constexpr Duration kStayMin = 1min;
 constexpr Duration kReturnDelay = 10min;
+// Longer than a burst of scanning, or of a neighbour on the same host.
+constexpr Duration kBusyTimeMin = 20s;
 
 }  // namespace
 
@@ -76,7 +80,7 @@ std::optional<consensus::GroupId> Forecast::shed_one(const Address& from, bool w
 std::vector<Relocate> Forecast::relieve() {
   std::map<partition::TableId, Placements> moves;
   for (const auto& [address, node] : nodes_) {
-    if (node.busy_with(0) <= kBusy || node.work < kWorkMin) continue;
+    if (!node.needs_relief || node.work < kWorkMin) continue;
     while (node.busy_with(0) > kCalm) {
       std::optional<consensus::GroupId> id = shed_one(address, false);
       // A merger takes along work that no forecast knows of.
@@ -91,6 +95,15 @@ std::vector<Relocate> Forecast::relieve() {
   return plans;
 }
 
+void Loads::hear(const Address& node, Load load, Instant now) {
+  auto& lately = lately_busy_[node];
+  // What came before a silence says nothing of now.
+  if (!lately.empty() && now - lately.back().first > kBusyTimeMin) lately.clear();
+  lately.emplace_back(now, load.busy_permille / 1e3);
+  while (lately.size() > 1 && now - lately[1].first >= kBusyTimeMin) lately.pop_front();
+  reports_[node] = {now, std::move(load)};
+}
+
 void Loads::note_move(const Relocate& move, Instant now) {
   std::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second >= kReturnDelay; });
   for (const auto& [partition, replicas] : move.placements) moved_at_[{move.table, partition}] = now;
@@ -100,6 +113,7 @@ Forecast Loads::forecast(const State& state, Instant now) const {
   const auto is_fresh = [&](Instant heard_at) { return now - heard_at <= 3 * heartbeat_interval(state); };
   Forecast forecast;
   std::set<Address> unsettled;
+  std::set<Address> moved;  // Those of a group that has not been left alone for long.
   for (const auto& [leader, report] : reports_) {
     if (now - report.first >= kReturnDelay) continue;
     for (const auto& [id, bytes_per_second] : report.second.led) {
@@ -117,6 +131,7 @@ Forecast Loads::forecast(const State& state, Instant now) const {
 
       const Duration stayed = moved_at_.contains(id) ? now - moved_at_.at(id) : kReturnDelay;
       if (stayed < kSettlingTime) unsettled.insert(group.replicas.begin(), group.replicas.end());
+      if (stayed < kReturnDelay) moved.insert(group.replicas.begin(), group.replicas.end());
       const auto history = table->relocations.find(id.index);
       if (leader != group.replicas.front() ||
           (history != table->relocations.end() && !history->second.leaving.empty()))
@@ -134,10 +149,30 @@ Forecast Loads::forecast(const State& state, Instant now) const {
     if (report == reports_.end() || !is_fresh(report->second.first) || unsettled.contains(address) ||
         def == nullptr || def->state != NodeState::kActive)
       continue;
+    const auto& lately = lately_busy_.at(address);
+    const auto busy_lately = lately | std::views::values;
+    const double latest = busy_lately.back();
+    const bool leads_for_its_set = node.led > 2 * node.followed && !moved.contains(address);
     const bool leads_too_much = node.led > std::max(kGatheredWorkMax, 2 * node.followed);
-    const double busy = report->second.second.busy_permille / 1e3;
+    const bool stays_busy =
+        now - lately.front().first >= kBusyTimeMin && std::ranges::min(busy_lately) > kBusy;
+    const double mean = std::accumulate(busy_lately.begin(), busy_lately.end(), 0.0) / std::ssize(lately);
+    const double busy = leads_for_its_set ? latest : mean;
     node.only_leads_too_much = leads_too_much && busy <= kBusy;
+    node.needs_relief = leads_too_much || stays_busy || (leads_for_its_set && latest > kBusy);
     node.busy_per_work = std::max(busy, leads_too_much ? 1.1 * kBusy : 0) / node.work;
+  }
+  // A calm follower of a gathered table is mostly busy with fixed costs, which say nothing of what leading
+  // would cost it. Taken for that, they would leave the set half spread, and more moves to be made later.
+  for (const auto& [id, group] : forecast.groups_) {
+    const Forecast::Node& leader = forecast.nodes_[group.replicas.front()];
+    if (!leader.needs_relief || !leader.busy_per_work || !find(state.tables, id.table)->gathers_leaders)
+      continue;
+    for (const Address& address : group.replicas) {
+      Forecast::Node& node = forecast.nodes_[address];
+      if (node.busy_per_work && node.led == 0 && !moved.contains(address) && node.busy_with(0) <= kCalm)
+        node.busy_per_work = leader.busy_per_work;
+    }
   }
   return forecast;
 }

@@ -2,8 +2,12 @@
 //
 // A leader costs several times what a follower does, and moving it copies nothing. So a node that is busy, be
 // it because it leads much, is slow or shares its machine, hands groups to followers that would be less so.
+// A move holds up the table's writes while the new leader reads its log, so only a node that leads for its
+// whole set does that at once. Any other must have been busy throughout a while.
 // They return to where placement.h wants them only if that node would then be half as busy.
 #pragma once
+
+#include <deque>
 
 #include "catalog/model/placement.h"
 #include "catalog/protocol.h"
@@ -26,7 +30,8 @@ class Forecast {
     double led = 0;   // And just those, and those that it follows.
     double followed = 0;
     std::optional<double> busy_per_work;  // Empty if it is not to be given more.
-    bool only_leads_too_much = false;     // It counts as busy for the sake of a failover alone.
+    bool needs_relief = false;
+    bool only_leads_too_much = false;  // It counts as busy for the sake of a failover alone.
 
     double busy_with(double more_work) const { return busy_per_work.value_or(0) * (work + more_work); }
   };
@@ -49,12 +54,13 @@ class Forecast {
 // What the nodes have lately reported.
 class Loads {
  public:
-  void hear(const Address& node, Load load, Instant now) { reports_[node] = {now, std::move(load)}; }
+  void hear(const Address& node, Load load, Instant now);
   void note_move(const Relocate& move, Instant now);
   Forecast forecast(const State& state, Instant now) const;
 
  private:
   std::map<Address, std::pair<Instant, Load>> reports_;
+  std::map<Address, std::deque<std::pair<Instant, double>>> lately_busy_;  // Oldest first.
   std::map<consensus::GroupId, Instant> moved_at_;
 };
 

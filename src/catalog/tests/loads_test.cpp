@@ -40,7 +40,7 @@ class LoadsTest : public testing::Test {
 
   void report() {
     const auto cost = [&](const Address& node) {
-      return slowness[node] * (0.12 + 0.88 * static_cast<double>(leads(node)) / 6);
+      return slowness[node] * std::lerp(cost_of_following, 1.0, static_cast<double>(leads(node)) / 6);
     };
     taken = std::min(offered, 1 / std::max({cost("a"), cost("b"), cost("c")}));
     for (const NodeDef& node : state.nodes) {
@@ -60,6 +60,7 @@ class LoadsTest : public testing::Test {
   Instant now;
   uint64_t reports = 0;
   std::map<Address, double> slowness{{"a", 1}, {"b", 1}, {"c", 1}};
+  double cost_of_following = 0.12;
   Address silent;
   // In what one sound node can lead.
   double offered = 10;
@@ -84,6 +85,31 @@ TEST_F(LoadsTest, LeadershipLeavesASlowNodeOnceAndReturnsWhenThereIsRoom) {
   offered = 0.5;
   run_for(1h);
   EXPECT_EQ(leads("b"), 2);
+  EXPECT_EQ(moves, 4);
+}
+
+TEST_F(LoadsTest, BurstsOfWorkMoveNoLeader) {
+  offered = 1.1;
+  bytes_of_partition = 1e6;
+  for (int burst = 0; burst < 60; ++burst) {
+    const Address& node = state.nodes[burst % 3].address;
+    slowness[node] = 2;
+    run_for(15s);
+    slowness[node] = 1;
+    run_for(5s);
+  }
+  EXPECT_EQ(moves, 0);
+}
+
+TEST_F(LoadsTest, GatheredLeadersSpreadInOneStepThoughFollowersHaveFixedCosts) {
+  table.gathers_leaders = true;
+  table.partitions = place_groups(state.nodes, 6, 0, Leaders::kGathered);
+  bytes_of_partition = 1e6;
+  cost_of_following = 0.3;
+  offered = 0.85;
+  run_for(1s);
+  EXPECT_TRUE(leads("a") == 2 && leads("b") == 2);
+  run_for(1h);
   EXPECT_EQ(moves, 4);
 }
 
