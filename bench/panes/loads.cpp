@@ -48,8 +48,8 @@ Load readings(std::string_view kind, const Size& size) {
   return load;
 }
 
-// One of 80 leaders of 200M meters, under twice the views of `mixed`. It sees about five records of a feeder in
-// 5 s, so aggregating shrinks little.
+// One of 80 leaders of 200M meters, under twice the views of `mixed`. It sees about five records of a feeder
+// in 5 s, so aggregating shrinks little.
 Load fleet(const Size& size) {
   constexpr int64_t kLeaders = 80;
   constexpr int64_t kPeriod = grid::kReportPeriod / kSecond;
@@ -71,7 +71,8 @@ Load fleet(const Size& size) {
   Load load{.schema = reading_schema(), .shards = 8};
   for (const grid::Query& query : grid::mixed_queries(2 * size.views, workload))
     load.views.push_back(grid::select_sql(query, "t", {}));
-  for (const std::vector<grid::Delivery>& some : sent) load.arrivals.push_back(batch_of(workload.records(some)));
+  for (const std::vector<grid::Delivery>& some : sent)
+    load.arrivals.push_back(batch_of(workload.records(some)));
   return load;
 }
 

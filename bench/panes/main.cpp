@@ -54,7 +54,8 @@ Batch records_within(TimeRange time, std::span<const Batch> seconds) {
   BatchBuilder found(types_of(seconds[0]));
   for (const Batch& second : seconds) {
     const std::span<const int64_t> times = second.columns[kEventTime].as<int64_t>();
-    found.append(second, rows_where(second.rows, [&](size_t row) { return time.contains(timestamp(times[row])); }));
+    found.append(second,
+                 rows_where(second.rows, [&](size_t row) { return time.contains(timestamp(times[row])); }));
   }
   return found.view();
 }
@@ -71,7 +72,8 @@ void scan(std::span<Set> sets, TimeRange time, const Batch& records, uint32_t sh
     fillers.push_back(std::make_shared<Filler>(set.compiled, time, cuts_for(*set.set, time)));
   {
     Scan scan(fillers, time, kEventTime, true, kScanBytesMax);
-    scan.read(std::make_unique<Arrivals>(records, scan.spec(), TimeRange{timestamp(first), timestamp(last + 1)}));
+    scan.read(
+        std::make_unique<Arrivals>(records, scan.spec(), TimeRange{timestamp(first), timestamp(last + 1)}));
     while (scan.step(size_t{24} << 20)) {
       size_t bytes = scan.memory_bytes();
       for (const auto& filler : fillers) bytes += filler->memory_bytes();
@@ -98,10 +100,11 @@ void scan(std::span<Set> sets, TimeRange time, const Batch& records, uint32_t sh
 
 void print(std::string_view name, const Totals& totals) {
   if (totals.scans == 0) return;
-  fmt::print("  {:6}{:9.2f} ms to scan and {:.2f} to pack {} records: {} panes, {} cells, {} kB; {} MiB at most\n",
-             name, totals.scanning / 1.0ms / totals.scans, totals.packing / 1.0ms / totals.scans,
-             totals.records / totals.scans, totals.panes / totals.scans, totals.cells / totals.scans,
-             totals.bytes / totals.scans / 1000, totals.peak_bytes >> 20);
+  fmt::print(
+      "  {:6}{:9.2f} ms to scan and {:.2f} to pack {} records: {} panes, {} cells, {} kB; {} MiB at most\n",
+      name, totals.scanning / 1.0ms / totals.scans, totals.packing / 1.0ms / totals.scans,
+      totals.records / totals.scans, totals.panes / totals.scans, totals.cells / totals.scans,
+      totals.bytes / totals.scans / 1000, totals.peak_bytes >> 20);
 }
 
 void run(std::string_view name, const Size& size) {
@@ -126,8 +129,8 @@ void run(std::string_view name, const Size& size) {
     }
   }
   const Duration time = bases.scanning + bases.packing + deltas.scanning + deltas.packing;
-  fmt::print("{:13}{:9.1f} ns a record; {} sets\n", name, 1e3 * time.count() / (bases.records + deltas.records),
-             sets.size());
+  fmt::print("{:13}{:9.1f} ns a record; {} sets\n", name,
+             1e3 * time.count() / (bases.records + deltas.records), sets.size());
   print("base", bases);
   print("delta", deltas);
   std::ranges::sort(sets, std::greater(), &Set::time);

@@ -1,5 +1,5 @@
-// DISTINCT over values that are kept as integers. Rows are mostly hashed, as for other types. What is merged or
-// loaded stays sorted, so it takes a tenth of the memory, and is added and subtracted in order.
+// DISTINCT over values that are kept as integers. Rows are mostly hashed, as for other types. What is merged
+// or loaded stays sorted, so it takes a tenth of the memory, and is added and subtracted in order.
 #include "base/finalized.h"
 #include "column/batch_encoding.h"
 #include "expr/group_table.h"

@@ -24,7 +24,8 @@ constexpr size_t kPaneOverheadBytes = 128;
 // For the governor, while the result is held.
 std::shared_ptr<void> count_as_job(Runtime& runtime, std::span<const RecentScans::SharedPart> parts) {
   std::vector<SharedSetCost> costs;
-  for (const RecentScans::SharedPart& part : parts) costs.emplace_back(part->pass.cost)->begin_job(runtime.now());
+  for (const RecentScans::SharedPart& part : parts)
+    costs.emplace_back(part->pass.cost)->begin_job(runtime.now());
   return on_release([&runtime, costs = std::move(costs)] {
     for (const SharedSetCost& cost : costs) cost->end_job(runtime.now());
   });
