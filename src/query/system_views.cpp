@@ -213,9 +213,9 @@ Task<Table> views(Engine& engine, std::string user) {
     const partition::TablePtr table = catalog::find(state->tables, status.view->table);
     if (!table || !state->allows(user, Right::kRead, status.view->id)) continue;
     const partition::TablePtr saved = catalog::saved_windows_of(*state, status.view->id);
-    // Only pane sets are measured.
+    // The nodes that read a view without panes report to its merger, which may be missing.
     const auto if_measured = [&](Expr value) {
-      return status.pane_set == "none" ? expr::null(value.type) : value;
+      return status.pane_set == "none" && !status.finals_behind ? expr::null(value.type) : value;
     };
     rows.push_back({expr::text(status.view->name), expr::text(status.pane_set), time(status.final_through),
                     number(status.subscribers), expr::text(table->name), expr::text(status.merger),

@@ -8,6 +8,7 @@
 #include "window/export/frozen_windows.h"
 #include "window/merging/shard_host.h"
 #include "window/overload/governor.h"
+#include "window/read/readers.h"
 #include "window/read/verify.h"
 #include "window/sharing/explain.h"
 #include "window/source/server.h"
@@ -74,6 +75,16 @@ ViewStatus status_of(ViewPtr view, std::span<const Described> shards) {
   return status;
 }
 
+// Only subscribers' nodes compute the finals of a view that has no panes, or no memory for them.
+void add_reading(ViewStatus& status, const ReadingCost& cost) {
+  status.processor_time += cost.processor_time;
+  status.memory_bytes += cost.memory_bytes;
+  if (status.pane_set != "none" && status.suspended_for != "memory") return;
+  status.finals_behind = cost.finals_behind;
+  if (cost.final_through < kEndOfTime)
+    status.final_through = cost.final_through - window_of(status.view->plan).lag();
+}
+
 Task<> close_spill_files(Runtime& runtime, std::shared_ptr<SpillSpace> space) {
   while (true) {
     co_await sleep(runtime, 1s);
@@ -131,6 +142,7 @@ class Service::Impl {
           return pane_server.holds_up_finals(table) || shards.finals_are_late(table);
         })};
     std::ranges::move(serve_compaction(context, savers), std::back_inserter(handlers));
+    Readers::of(context);
     tasks.spawn(close_spill_files(context.runtime, context.spill));
   }
 
@@ -208,9 +220,22 @@ std::shared_ptr<SpillSpace> Service::spill_space() const { return impl_->context
 Task<std::vector<ViewStatus>> Service::status() {
   const std::shared_ptr<const catalog::State> state = impl_->context.catalog.state();
   const std::vector<Described> described = co_await describe_shards(impl_->context, *state);
+  std::map<partition::TableId, std::optional<ReadingCosts>> reading;
+  for (const auto& [table, shard, answer] : described) {
+    if (shard.index == 0 && answer) reading[table->id];
+  }
+  co_await for_each_index(impl_->context.runtime, reading.size(), reading.size(), [&](size_t i) -> Task<> {
+    auto& [table, costs] = *std::next(reading.begin(), i);
+    costs = co_await Readers::of(impl_->context).list_costs(table);
+  });
   std::vector<ViewStatus> by_name;
   for (const auto& [name, view] : state->views) {
-    by_name.push_back(status_of(view, described));
+    ViewStatus& status = by_name.emplace_back(status_of(view, described));
+    if (std::optional<ReadingCosts>& costs = reading[view->table]) {
+      add_reading(status, (*costs)[ViewId{view->plan_id()}]);
+    } else if (status.pane_set == "none") {
+      status.finals_behind.reset();
+    }
     impl_->describe_rollup(*view, by_name.back());
   }
   co_return by_name;

@@ -1,11 +1,9 @@
 """One restatement changes many windows that are not next to each other."""
 
 from harness.cluster import Cluster
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, next_with, reading, subscribe
 
 
-@known_issue("deep-1: each run of changed windows is read for a subscriber from a cold start")
 def test_small_windows_that_change_together_are_read_together(cluster: Cluster) -> None:
     node = cluster[0]
     meters = Meters(node, ", allowed_lateness = 'forever'")
@@ -17,5 +15,4 @@ def test_small_windows_that_change_together_are_read_together(cluster: Cluster) 
         changed = {at(end) for end in range(10, 400, 30)}
         while changed:
             changed.discard(next_with(messages, status="restated")["window_end"])
-    with where_it_shows():
-        assert node.metric("millrace_window_history_reads_total") - reads_before <= 6
+    assert node.metric("millrace_window_history_reads_total") - reads_before <= 6

@@ -54,7 +54,7 @@ TEST_F(Savers, ANewRollupJoinsADimensionThatNoViewJoinedWhenALateRecordCame) {
   EXPECT_EQ(sql("SELECT x FROM joining"), Numbers{14});
 }
 
-TEST_F(Savers, NoneHasTwoTurnsWhileAnotherWaits) {
+TEST_F(Savers, NoneGetsTwoBatchesAheadOfAnother) {
   std::map<std::string, uint32_t> saved{{"a", 0}, {"b", 0}, {"c", 0}, {"d", 0}};
   for (const std::string& view : std::views::keys(saved)) create_rollup(view, "r, ts, '10 seconds'");
   world.run_for(5s);
@@ -75,9 +75,10 @@ TEST_F(Savers, NoneHasTwoTurnsWhileAnotherWaits) {
         turns += view;
     }
   }
-  for (size_t first = 0; first + saved.size() <= turns.size(); ++first) {
-    const std::string round = turns.substr(first, saved.size());
-    ASSERT_EQ(std::set(round.begin(), round.end()).size(), saved.size()) << turns;
+  std::map<char, int> batches{{'a', 0}, {'b', 0}, {'c', 0}, {'d', 0}};
+  for (const char view : turns) {
+    const int count = ++batches[view];
+    ASSERT_LE(count, std::ranges::min(std::views::values(batches)) + 1) << turns;
   }
 }
 

@@ -37,6 +37,7 @@
 #include "window/export/frozen_windows.h"
 #include "window/merging/protocol.h"
 #include "window/merging/purge.h"
+#include "window/read/readers.h"
 #include "window/read/saved_scans.h"
 #include "window/source/protocol.h"
 #include "window/subscribe/purge.h"
@@ -77,12 +78,13 @@ void add_messages(Description& description) {
                            query::FragmentStarted, query::DeliverPage, query::HoldShards, query::FetchShard,
                            query::RunShard, query::ListReplicas>();
   description.add_messages<server::WatchRequest, server::VerifyRequest>();
-  description.add_messages<
-      window::RewriteWindows, window::ListNeededRows, window::DropOtherRows, window::Follow, window::Nudge,
-      window::ReadWindows, window::ReadPage, window::GetLayout, window::CopyPanes, window::ShedLoad,
-      window::DescribeShard, window::PurgePanes, window::ReadHeads, window::ReadSavedRows, window::PullPanes,
-      window::GatherPanes, window::SurveyRecords, window::GatherSurveys, window::FetchPinnedVersion,
-      window::WarnOfFrozenWindows, window::PurgeSubscribers>();
+  description.add_messages<window::RewriteWindows, window::ListNeededRows, window::DropOtherRows,
+                           window::Follow, window::Nudge, window::ReadWindows, window::ReadPage,
+                           window::GetLayout, window::CopyPanes, window::ShedLoad, window::DescribeShard,
+                           window::PurgePanes, window::ReadHeads, window::ReadSavedRows, window::PullPanes,
+                           window::GatherPanes, window::SurveyRecords, window::GatherSurveys,
+                           window::FetchPinnedVersion, window::WarnOfFrozenWindows, window::PurgeSubscribers,
+                           window::NoteReadingCosts, window::ListReadingCosts>();
 }
 
 }  // namespace millrace::layouts

@@ -35,8 +35,8 @@ constexpr Duration kBatchPauseMax = 1h;
 constexpr Duration kChangesEndAfter = 10min;
 constexpr int kRestPerWork = 3;
 constexpr Duration kWorkAtOnce = 1s;
-// A saver that leaves its turn unused for this long is busy with new windows, and loses its place.
-constexpr Duration kTurnKeptFor = 10s;
+// A shorter turn is spent waiting for other nodes, and a VACUUM may have hundreds of those.
+constexpr Duration kWorkWithoutRestInVacuum = 200ms;
 // Whoever still waits asks again within this.
 constexpr Duration kUrgentFor = 5s;
 
@@ -87,11 +87,21 @@ Head empty_head(TimeRange window, Status status, const ClockState& marks) {
 
 }  // namespace
 
-// Those that have waited since before that batch ended go first, or one of them might never.
-Instant Savers::Resaving::Turn::free_at(Instant last_batch) const {
-  const bool yields = std::ranges::any_of(std::views::values(waiting_since),
-                                          [&](Instant since) { return since < last_batch; });
-  return yields ? rested_at + kTurnKeptFor : rested_at;
+Task<Turns::Turn> Savers::Resaving::take_turn(bool is_for_vacuum) {
+  Turns::Turn turn = co_await (is_for_vacuum ? for_vacuum_ : usual_).take();
+  const Instant counted_from = runtime_.now() + (is_for_vacuum ? kWorkWithoutRestInVacuum : 0us);
+  co_return on_release([this, turn = std::move(turn), counted_from] {
+    rests_.spawn(rest(turn, runtime_.now() + kRestPerWork * (runtime_.now() - counted_from)));
+  });
+}
+
+Task<> Savers::Resaving::rest(Turns::Turn /*turn*/, Instant until) {
+  if (runtime_.now() >= hurries_until_ && runtime_.now() < until) co_await hurried_.wait_until(until);
+}
+
+void Savers::Resaving::hurry() {
+  hurries_until_ = runtime_.now() + kUrgentFor;
+  hurried_.notify();
 }
 
 class Savers::Saver {
@@ -111,11 +121,9 @@ class Savers::Saver {
     tasks_.spawn(follow_erasures(context, view, saved_in));
   }
 
-  ~Saver() { stop_waiting(); }
-
   bool rewrite(Rewriting wanted) {
-    if (wanted.is_urgent && saved_.restated < wanted.saved)
-      resaving_.urgent_until = context_.runtime.now() + kUrgentFor;
+    if (wanted.is_urgent && saved_.restated < wanted.saved) resaving_.hurry();
+    if (wanted.saved > wanted_.saved || wanted.folded > wanted_.folded) wanted_more_.notify();
     wanted_ = {std::max(wanted_.saved, wanted.saved), std::max(wanted_.folded, wanted.folded)};
     return is_empty(unconverted_) && saved_.restated >= wanted.saved && folded_ >= wanted.folded;
   }
@@ -124,27 +132,19 @@ class Savers::Saver {
   Task<> run() {
     Instant next_at = context_.runtime.now() + jittered(context_.runtime, kReviewEvery);
     for (Duration pause = kReviewEvery;;) {
-      co_await sleep(context_.runtime, std::max<Duration>(next_at - context_.runtime.now(), 0us));
+      co_await wanted_more_.wait_until(std::max(next_at, context_.runtime.now()));
       try {
         co_await catch_up();
         next_at = context_.runtime.now() + jittered(context_.runtime, kReviewEvery);
         pause = kReviewEvery;
-        if (std::exchange(awaits_turn_, false)) continue;
-        stop_waiting();
         if (is_empty(unconverted_)) co_await wait_for_work();
       } catch (const Error& error) {
-        stop_waiting();
         ++context_.runtime.metrics()["window_saves_failed_total"];
         spdlog::warn("view {} cannot save its windows for now: {}", view_->def->name, error.message());
         pause = error.is(sqlstate::kUnavailable) ? 1s : std::min(2 * pause, kRetryDelayMax);
         next_at = context_.runtime.now() + jittered(context_.runtime, pause);
       }
     }
-  }
-
-  void stop_waiting() {
-    for (Resaving::Turn* turn : {&resaving_.usual, &resaving_.for_vacuum})
-      turn->waiting_since.erase(saved_in_);
   }
 
   // Until a window has closed or changed. Progress without either is reported now and then.
@@ -158,9 +158,15 @@ class Savers::Saver {
               input.restated > std::max(saved_.restated, changes_ ? changes_->through() : 0) ||
               hold_.catalog_version() != context_.catalog.state()->version);
     };
-    while (!has_work(clock->reading().marks) && saved_.restated >= wanted_.saved &&
-           folded_ >= wanted_.folded && context_.runtime.now() < until)
-      co_await clock->changed().wait_until(until);
+    const auto watch_clock = [&]() -> Task<> {
+      while (!has_work(clock->reading().marks)) co_await clock->changed().wait();
+      wanted_more_.notify();
+    };
+    if (has_work(clock->reading().marks) || saved_.restated < wanted_.saved || folded_ < wanted_.folded)
+      co_return;
+    TaskScope watching;
+    watching.spawn(watch_clock());
+    co_await wanted_more_.wait_until(until);
   }
 
   // Records wait for their windows to be saved, and should not outstay their retention by much.
@@ -245,11 +251,13 @@ class Savers::Saver {
     return view_->windows.trimmed(intersection(intersection(ends, kUsableTime), {.begin = from}));
   }
 
-  std::unique_ptr<WindowReader> reader_of(TimeRange ends, const ClockState& marks) const {
+  std::unique_ptr<WindowReader> reader_of(
+      TimeRange ends, const ClockState& marks, std::function<void()> before_waiting = [] {}) const {
     auto reader = std::make_unique<WindowReader>(context_, view_, ReadRequest{view_->def, ends});
     reader->require({marks.seal(), marks.restatements.done});
     reader->pass_over_saved();
     reader->use(subtotals_);
+    reader->join_convoys(std::move(before_waiting));
     return reader;
   }
 
@@ -300,15 +308,8 @@ class Savers::Saver {
     const Instant now = context_.runtime.now();
     const bool holds_up_vacuum = wanted_.saved > saved_.restated;
     if (batch_due_at_ && now < *batch_due_at_ && !holds_up_vacuum) co_return;
-    Resaving::Turn& turn = holds_up_vacuum ? resaving_.for_vacuum : resaving_.usual;
-    awaits_turn_ = turn.is_taken || now < turn.free_at(last_batch_);
-    if (!awaits_turn_ || !turn.waiting_since.contains(saved_in_)) stop_waiting();
-    if (awaits_turn_) {
-      turn.waiting_since.try_emplace(saved_in_, now);
-      co_return;
-    }
     if (!batch_due_at_ || now - *batch_due_at_ > kChangesEndAfter) changing_since_ = now;
-    const bool has_wasted_room = co_await save_batch(changed, marks, turn);
+    const bool has_wasted_room = co_await save_batch(changed, marks);
     const Duration pause =
         std::min<Duration>((now - changing_since_) / kLastedPerPause, short_of_retention(kBatchPauseMax));
     batch_due_at_ = context_.runtime.now() + (has_wasted_room ? pause : 0us);
@@ -344,36 +345,44 @@ class Savers::Saver {
     }
   }
 
-  // New windows are saved in its rests, so a long batch does not hold them up. True if it has wasted room.
-  Task<bool> save_batch(const EndSet& changed, const ClockState& marks, Resaving::Turn& turn) {
-    Instant working_since = context_.runtime.now();
-    const auto rested_at = [&] {
-      const Instant now = context_.runtime.now();
-      return now < resaving_.urgent_until ? now : now + kRestPerWork * (now - working_since);
+  // New windows are saved while it waits, so no batch holds them up. Their heads claim `restated`.
+  Task<Turns::Turn> await_turn(uint32_t restated) {
+    Turns::Turn turn;
+    const auto take = [&](bool is_for_vacuum) -> Task<> {
+      turn = co_await resaving_.take_turn(is_for_vacuum);
+      wanted_more_.notify();
     };
-    turn.is_taken = true;
-    std::erase_if(turn.waiting_since, [&](const auto& waiting) { return waiting.second < last_batch_; });
-    const std::shared_ptr<void> taken = on_release([&] {
-      turn.is_taken = false;
-      turn.rested_at = rested_at();
-      last_batch_ = context_.runtime.now();
-    });
+    TaskScope taking;
+    for (std::optional<bool> is_for_vacuum; !turn;) {
+      if (const bool is_wanted = wanted_.saved > saved_.restated;
+          std::exchange(is_for_vacuum, is_wanted) != is_wanted) {
+        taking.cancel();
+        taking.spawn(take(is_wanted));
+      }
+      if (turn || co_await wanted_more_.wait_for(kWorkAtOnce)) continue;
+      if (const ClockState later = latest_marks(); saved_.through < later.seal())
+        co_await save_newer(later, restated);
+    }
+    co_return turn;
+  }
+
+  // True if it has wasted room.
+  Task<bool> save_batch(const EndSet& changed, const ClockState& marks) {
     const uint32_t restated = marks.restatements.done;
-    const auto rest = [&]() -> Task<> {
-      if (context_.runtime.now() - working_since < kWorkAtOnce) co_return;
-      const Instant until = rested_at();
-      do {
-        working_since = context_.runtime.now();
-        if (const ClockState later = latest_marks(); saved_.through < later.seal())
-          co_await save_newer(later, restated);
-        co_await sleep(context_.runtime,
-                       std::clamp<Duration>(until - context_.runtime.now(), 0us, kReportEvery));
-      } while (context_.runtime.now() < until);
-      working_since = context_.runtime.now();
-    };
     auto next_changes = std::make_unique<CollectedChanges>(context_, view_, restated);
     TaskScope collecting;
     collecting.spawn(keep_collecting(*next_changes));
+    Turns::Turn turn;
+    Instant turn_ends;
+    const auto keep_working = [&]() -> Task<> {
+      if (turn && context_.runtime.now() < turn_ends) co_return;
+      const bool has_worked = std::exchange(turn, nullptr) != nullptr;
+      if (const ClockState later = latest_marks(); has_worked && saved_.through < later.seal())
+        co_await save_newer(later, restated);
+      turn = co_await await_turn(restated);
+      turn_ends = context_.runtime.now() + kWorkAtOnce;
+    };
+    co_await keep_working();
 
     WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
     Patcher patcher(context_, view_, saved_in_, *changes_, marks, {Required{marks.seal(), restated}},
@@ -391,14 +400,15 @@ class Savers::Saver {
             unwritten.add_windows({end, end + 1us}, view_->windows);
         }
         ends = stretch.rest;
-        co_await rest();
+        co_await keep_working();
       }
     }
     co_await writer.finish(saved_.through);
     const EndSet to_compute = changed.without(known.without(patcher.to_compute()).without(unwritten));
     const bool computes = std::ranges::any_of(to_compute.ranges(),
                                               [&](TimeRange ends) { return !is_empty(whole(ends, marks)); });
-    if (computes) co_await save_again(to_compute, marks, saved_.through, rest);
+    if (computes)
+      co_await save_again(to_compute, marks, saved_.through, keep_working, [&turn] { turn = nullptr; });
     co_await report_followed(saved_.through, marks);
     changes_ = std::move(next_changes);
     co_return computes || patches.has_wasted_room();
@@ -412,7 +422,7 @@ class Savers::Saver {
       co_await save_as_lost(intersection(lost, {.end = first_whole}), next);
       changed.add(lost);
     }
-    co_await save_again(changed, marks, next.through, []() -> Task<> { co_return; });
+    co_await save_again(changed, marks, next.through, []() -> Task<> { co_return; }, [] {});
     written_ = co_await find_written_windows(context_, view_, saved_in_);
     co_await report_followed(next.through, marks);
   }
@@ -427,17 +437,18 @@ class Savers::Saver {
     co_await writer.finish(next.through);
   }
 
+  // `before_each` is awaited before some windows are written, and `before_waiting` is as in Recomputation.
   Task<> save_again(const EndSet& changed, const ClockState& marks, Timestamp through,
-                    std::function<Task<>()> after_each) {
+                    std::function<Task<>()> before_each, std::function<void()> before_waiting) {
     WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
-    for (const TimeRange range : changed.ranges()) {
-      const TimeRange ends = whole(intersection(range, {.end = through + 1us}), marks);
-      if (is_empty(ends)) continue;
-      const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
-      while (const SharedWindowVersion window_version = co_await reader->next_of_any_size()) {
+    if (const EndSet ends = changed.within(whole({.end = through + 1us}, marks)); !ends.empty()) {
+      const std::unique_ptr<WindowReader> reader = reader_of(ends.hull(), marks, std::move(before_waiting));
+      reader->keep_to(ends);
+      for (bool is_first = true;
+           const SharedWindowVersion window_version = co_await reader->next_of_any_size();) {
+        if (std::exchange(is_first, !reader->has_window_version())) co_await before_each();
         co_await writer.add(window_version, marks.restatements.done);
         note_written(*window_version);
-        if (!reader->has_window_version()) co_await after_each();
       }
     }
     co_await writer.finish(through);
@@ -518,8 +529,7 @@ class Savers::Saver {
   uint32_t folding_ = 0;
   uint32_t folded_ = 0;
   TimeRange unfolded_{kEndOfTime, kEndOfTime};
-  bool awaits_turn_ = false;
-  Instant last_batch_;  // When it ended.
+  Signal wanted_more_{context_.runtime};
   Instant changing_since_;
   std::optional<Instant> batch_due_at_;       // Nothing before the first.
   std::optional<Timestamp> outlived_before_;  // As it last reported.
@@ -527,7 +537,10 @@ class Savers::Saver {
   TaskScope tasks_;
 };
 
-Savers::Savers(const Context& context) : context_(context), feeds_(context.router) { tasks_.spawn(run()); }
+Savers::Savers(const Context& context)
+    : context_(context), feeds_(context.router), resaving_(context.runtime) {
+  tasks_.spawn(run());
+}
 
 Savers::~Savers() = default;
 

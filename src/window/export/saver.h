@@ -28,20 +28,24 @@ class Savers {
  private:
   class Saver;
 
-  // Changed windows are saved again by one saver at a time, which rests for most of the time.
-  struct Resaving {
-    struct Turn {
-      bool is_taken = false;
-      Instant rested_at;
-      std::map<partition::TableId, Instant> waiting_since;
+  // Changed windows are saved again by one saver at a time, a second's work at most, and then all rest.
+  class Resaving {
+   public:
+    explicit Resaving(Runtime& runtime) : runtime_(runtime), usual_(runtime, 1), for_vacuum_(runtime, 1) {}
 
-      // When a saver whose last batch ended at `last_batch` may take it.
-      Instant free_at(Instant last_batch) const;
-    };
+    Task<Turns::Turn> take_turn(bool is_for_vacuum);
+    // There are no rests for a while.
+    void hurry();
 
-    Turn usual;
-    Turn for_vacuum;  // Other tables' roll-ups may keep the usual one for as long as their records change.
-    Instant urgent_until;
+   private:
+    Task<> rest(Turns::Turn turn, Instant until);
+
+    Runtime& runtime_;
+    Turns usual_;
+    Turns for_vacuum_;  // Other tables' roll-ups may have much to save.
+    Instant hurries_until_;
+    Signal hurried_{runtime_};
+    TaskScope rests_;
   };
 
   Task<> run();

@@ -361,14 +361,37 @@ Task<WindowReader::Stretch> WindowReader::take() {
       co_return {.rest = left_of(ends, some, rest, request_.descending)};
     }
   }
+  some = within_reach(some, choice.source);
+  const Instant began = context_.runtime.now();
   Stretch stretch = co_await (choice.source == Source::kMergers ? take_from_mergers(some)
                               : choice.source == Source::kSaved ? take_saved(some)
                                                                 : take_recomputed(some));
+  if (only_ && !stretch.window_versions.empty()) note_pace(context_.runtime.now() - began);
+  // They may be ahead of row changes that the mergers published while they still held these windows.
+  if (choice.source != Source::kMergers && view_->has_panes() && demands_.required &&
+      demands_.required->is_for_subscriber && !stretch.window_versions.empty())
+    disputed_.add({some.begin, stretch.window_versions.back()->result.window.end + 1us});
   stretch.rest = left_of(ends, some, stretch.rest, request_.descending);
   for (SharedWindowVersion& window_version : stretch.window_versions) {
     if (lacks_label(window_version->result)) window_version = as_restated(*window_version);
   }
   co_return stretch;
+}
+
+// The records of unwanted windows are never scanned. From any other source, each read costs many round trips.
+TimeRange WindowReader::within_reach(TimeRange ends, Source source) const {
+  if (!only_ || is_empty(ends) || !only_->contains(ends.begin)) return ends;
+  const Duration reach = source == Source::kRecords && !view_->is_stacked() ? 0us : reach_;
+  const Timestamp end =
+      std::max(only_->stretch_around(ends.begin).end, ends.begin + std::min(reach, ends.end - ends.begin));
+  return view_->windows.trimmed(only_->within(intersection(ends, {.end = end})).hull());
+}
+
+void WindowReader::note_pace(Duration taken) {
+  quickest_ = std::min(quickest_, taken);
+  const Duration slide = view_->plan.window.slide;
+  reach_ = taken <= 3 * quickest_ ? slide * std::clamp<int64_t>(4 * (reach_ / slide), 4, kWindowsWantedMax)
+                                  : reach_ / 4;
 }
 
 // Some of the first of these windows, which would otherwise be computed from their records.
@@ -480,7 +503,8 @@ bool WindowReader::may_be_later_than_pin(const SavedWindow& window) const {
 Task<WindowReader::Stretch> WindowReader::take_recomputed(TimeRange ends) {
   co_await check_seal();
   ++context_.runtime.metrics()["window_recomputations_total"];
-  Chunk chunk = co_await recomputation_.take(ends, clock_.marks);
+  const bool goes_on = only_ && only_->overlaps({ends.end, request_.ends.end});
+  Chunk chunk = co_await recomputation_.take(ends, clock_.marks, goes_on);
   Stretch stretch{.rest = chunk.rest};
   for (WindowResult& result : chunk.results)
     stretch.window_versions.push_back(std::make_shared<WindowVersion>(std::move(result)));
@@ -520,6 +544,10 @@ void WindowReader::make_some_ready() {
     ready_.push_back(std::make_shared<WindowVersion>(std::move(empty)));
   }
   if (is_empty(empty_due_)) move_through(kEndOfTime);
+  if (!only_) return;
+  std::erase_if(ready_,
+                [this](const SharedWindowVersion& one) { return !only_->contains(one->result.window.end); });
+  if (ready_.empty() && !is_empty(empty_due_)) make_some_ready();
 }
 
 Task<SharedWindowVersion> WindowReader::next_window_version() {
@@ -529,6 +557,10 @@ Task<SharedWindowVersion> WindowReader::next_window_version() {
   while (ready_.empty()) {
     request_.ends = view_->windows.trimmed(request_.ends);
     if (is_empty(request_.ends)) co_return nullptr;
+    if (only_ && !only_->contains(request_.ends.begin)) {
+      request_.ends.begin = std::min(only_->stretch_around(request_.ends.begin).end, request_.ends.end);
+      continue;
+    }
     try {
       Stretch stretch = co_await take();
       const Timestamp passed = is_empty(stretch.rest) ? request_.ends.end : stretch.rest.begin;

@@ -36,6 +36,12 @@ class WindowReader final : public Reading {
 
   void require(Required required) { demands_.required = required; }
   void use(std::shared_ptr<const Subtotals> subtotals) { demands_.subtotals = std::move(subtotals); }
+  // As in Recomputation.
+  void join_convoys(std::function<void()> before_waiting) {
+    recomputation_.join_convoys(std::move(before_waiting));
+  }
+  // Gives only the windows that end in `ends`. They are read in order.
+  void keep_to(EndSet ends) { only_ = std::move(ends); }
   // For a reader whose windows go into a stacked view.
   void serve_as_source(ReadDemands demands);
   // Under allow_incomplete, whether records or windows have been left out so far.
@@ -90,6 +96,8 @@ class WindowReader final : public Reading {
   void note_changes();
   void find_sources();
   Task<Stretch> take();
+  TimeRange within_reach(TimeRange ends, Source source) const;
+  void note_pace(Duration taken);
   TimeRange worth_patching(TimeRange ends) const;
   Task<Stretch> take_from_mergers(TimeRange ends);
   Task<Stretch> take_saved(TimeRange ends);
@@ -112,6 +120,10 @@ class WindowReader final : public Reading {
   SharedView narrowed_;  // The view of just those, for whatever is computed from records.
   ReadDemands demands_;
   bool is_source_ = false;
+  std::optional<EndSet> only_;
+  // It reads the unwanted windows between wanted ones that are this close, while that takes little longer.
+  Duration reach_{};
+  Duration quickest_ = Duration::max();
   TimeRange including_empty_{kEndOfTime, kEndOfTime};
   std::optional<TimeRange> last_retired_;
   std::optional<Error> left_out_;  // Under allow_incomplete.
@@ -126,7 +138,8 @@ class WindowReader final : public Reading {
   // The windows that were altered by those, and by any.
   EndSet pending_;
   EndSet altered_;
-  EndSet disputed_;  // The windows on which the shards would not agree. They are computed from their records.
+  // The windows whose versions no merger knows, as when the shards would not agree. Those are recomputed.
+  EndSet disputed_;
 
   Sources sources_;
   Recomputation recomputation_;

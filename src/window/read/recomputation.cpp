@@ -1,6 +1,7 @@
 #include "window/read/recomputation.h"
 
 #include "base/stoppable.h"
+#include "expr/rewrite.h"
 #include "window/definition/marks.h"
 #include "window/merging/protocol.h"
 #include "window/sharing/sharing.h"
@@ -16,12 +17,39 @@ constexpr Duration kChunkSpanMax = 100 * WindowSpec::kSizeMax;
 constexpr uint32_t kChunkWindowsMax = 1024;
 // With panes, so few windows cost little one by one.
 constexpr int kUnrolledWindowsMin = 64;
+// With more records than this in each, the panes cost nothing beside the records, and share more of a scan.
+constexpr uint64_t kUnrolledRecordsMax = 4096;
+// The older the windows are, the longer they may wait for other views' to be read with them.
+constexpr int kAgePerPatience = 60;
+constexpr Duration kConvoyPatienceMin = 100ms;
+constexpr Duration kConvoyPatienceMax = 10s;
 constexpr uint32_t kSlicesMax = 64;
 constexpr size_t kSmallChunkBytes = size_t{4} << 20;
 // No caller gets these. The first says that a stacked view's source must be read again. The second goes from
 // the source to the view above it, whose pinned snapshots are gone.
 constexpr std::string_view kSourceChanged = "40000";
 constexpr std::string_view kPinLost = "40002";
+// The readers in convoys have too little memory between them.
+constexpr std::string_view kCrowded = "40004";
+
+// The longest stride within `span`, or the shortest. Each divides the next, and most windows' edges fall on
+// them, so views of any kind stop at the same times.
+Duration stride_within(Duration span) {
+  constexpr Duration kStrides[] = {10ms, 50ms, 250ms, 1s, 5s, 15s, 1min, 5min, 15min, 1h, 4h, 24h};
+  Duration stride = kStrides[0];
+  for (const Duration next : kStrides) stride = next <= span ? next : stride;
+  while (stride >= 24h && stride <= span / 4) stride *= 4;
+  return stride;
+}
+
+// Storage then seeks its records, but only in a scan for it alone.
+bool names_keys(const View& view, const partition::TableDef& table) {
+  const auto first = std::ranges::find_if(table.key, [&](uint32_t key) { return key != table.event_time; });
+  return first != table.key.end() && std::ranges::any_of(view.terms, [&](const expr::Expr& term) {
+           const std::optional<expr::Bound> bound = expr::as_bound(term);
+           return bound && bound->column == *first && bound->relation == expr::Bound::Relation::kEqual;
+         });
+}
 
 Task<Chunk> ranked(Runtime& runtime, SharedView view, Chunk chunk) {
   co_return co_await offload_stoppable(runtime, Priority::kScan, [view, chunk = std::move(chunk)]() mutable {
@@ -50,10 +78,34 @@ Recomputation::Recomputation(const Context& context, SharedView view, Options op
       view_(std::move(view)),
       options_(std::move(options)),
       chunk_span_(kFirstChunkSlides * view_->plan.window.slide),
-      charge_(context) {
+      seat_(context, view_) {
   if (view_->is_stacked()) source_.emplace(context, view_, options_.allow_incomplete);
   may_unroll_ = !options_.each_alone && !source_ && UnrolledView::suits(*view_);
+  if (!options_.each_alone && !source_ && !names_keys(*view_, *context.router.table(view_->table())))
+    pacing_.reader = context.runtime.random() | 1;
   options_.each_alone |= view_->depends_on_window;
+}
+
+void Recomputation::join_convoys(std::function<void()> before_waiting) {
+  if (pacing_.reader != 0) before_waiting_ = std::move(before_waiting);
+}
+
+void Recomputation::hold(size_t bytes) {
+  seat_.set(bytes);
+  if (seat_.is_crowding()) throw Error(kCrowded, "other views need the memory");
+}
+
+// A chunk of this size can grow fourfold, and be assembled.
+size_t Recomputation::small_chunk_bytes() const {
+  return before_waiting_ ? std::min(kSmallChunkBytes, Readers::of(context_).share_bytes() / 8)
+                         : kSmallChunkBytes;
+}
+
+// Runs it on a worker, at the view's expense.
+template <class Job>
+auto Recomputation::work(Job job) const {
+  return offload_stoppable(context_.runtime, Priority::kScan,
+                           timed(seat_.cost(), SetCost::Work::kMerging, std::move(job)));
 }
 
 std::optional<Error> Recomputation::warning() const {
@@ -84,7 +136,7 @@ void Recomputation::start_over(const SharedView& view) {
   workspace_ = std::make_shared<Workspace>(set_, std::move(binding));
   panes_ = workspace_->store.snapshot();
   held_ = {kEndOfTime, kEndOfTime};
-  charge_.set(0);
+  seat_.set(0);
 }
 
 // A view's source has the pin of the view above it, if that has one.
@@ -210,8 +262,9 @@ Task<TimeRange> Recomputation::skip_empty(TimeRange ends, const partition::Clock
                          {records->begin + 1us, windows.last_starting_by(records->end - 1us).end + 1us});
 }
 
-Task<Chunk> Recomputation::take(TimeRange ends, partition::ClockState marks) {
+Task<Chunk> Recomputation::take(TimeRange ends, partition::ClockState marks, bool goes_on) {
   const Windows& windows = view_->windows;
+  if (before_waiting_) before_waiting_();
   // Panes that were pulled while they were open may lack records.
   if (std::exchange(watermark_, marks.seal()) != marks.seal()) workspace_ = nullptr;
   // A survey costs about as much as the one pull that it could spare.
@@ -220,50 +273,89 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::ClockState marks) {
   ends = windows.trimmed(ends);
   if (is_empty(ends)) co_return {.rest = ends};
 
+  const Duration slide = windows.spec().slide;
   const bool unrolls =
       may_unroll_ && slice_.count == 1 &&
-      (view_->depends_on_window || chunk_span_ >= kUnrolledWindowsMin * view_->plan.window.slide);
-  const Duration span = (options_.each_alone && !unrolls) || slice_.count > 1
-                            ? 1us
-                            : std::min(chunk_span_, ends.end - ends.begin);
+      (view_->depends_on_window || (has_few_records_ && chunk_span_ >= kUnrolledWindowsMin * slide));
+  const bool is_one_by_one = (options_.each_alone && !unrolls) || slice_.count > 1;
+  Duration span = is_one_by_one ? 1us : std::min(chunk_span_, ends.end - ends.begin);
+  bool is_whole_stride = true;
+  if (before_waiting_ && !is_one_by_one) {
+    const Duration stride = stride_within(chunk_span_);
+    const Duration to_stop = floor_to(ends.begin - 1us, stride) + stride + 1us - ends.begin;
+    span = std::min(to_stop, ends.end - ends.begin);
+    is_whole_stride = 2 * (span + slide) > stride;
+  }
   const TimeRange some = windows.trimmed(options_.descending ? TimeRange{ends.end - span, ends.end}
                                                              : TimeRange{ends.begin, ends.begin + span});
   const TimeRange needed = windows.covered_by(some);
   const bool is_one_window = some.end - some.begin == 1us;
-  if (unrolls) {
-    std::optional<Chunk> chunk = co_await sweep_unrolled(some, marks);
-    if (chunk) co_return finished(std::move(*chunk), ends, some, marks);
-    may_unroll_ = false;
-    co_return {.rest = ends};
+  if (before_waiting_) {
+    seat_.join_crowd();
+    pacing_.patience = std::clamp(std::max(pacing_.patience, (marks.seal() - ends.begin) / kAgePerPatience),
+                                  kConvoyPatienceMin, kConvoyPatienceMax);
+    read_ahead_to_ = some.end < ends.end ? ends.begin + span - 1us : needed.end;
+    pacing_.stop = some.end < ends.end || goes_on ? read_ahead_to_ : kEndOfTime;
   }
   const Timestamp sealed = is_incomplete() ? kBeginningOfTime : marks.seal();
   Chunk chunk{.rest = {some.end, some.begin}};
+  bool is_crowded = false;
   try {
-    chunk = co_await at_one_state<Chunk>(
-        needed, marks, [&] { return slice_.count > 1 ? sweep_in_slices(some, marks) : sweep(some, marks); });
-    const bool is_small = panes_->memory_bytes < kSmallChunkBytes;
-    const bool is_short = span < std::min(view_->plan.window.size, 32 * view_->plan.window.slide);
-    if (is_empty(chunk.rest) && (is_small || is_short))
-      chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
+    bool may_grow = false;
+    if (unrolls) {
+      std::optional<Chunk> unrolled = co_await sweep_unrolled(some, marks);
+      may_unroll_ = unrolled.has_value();
+      if (!unrolled) co_return {.rest = ends};
+      chunk = std::move(*unrolled);
+      may_grow = seat_.bytes() < 8 * small_chunk_bytes();
+    } else {
+      chunk = co_await at_one_state<Chunk>(needed, marks, [&] {
+        return slice_.count > 1 ? sweep_in_slices(some, marks) : sweep(some, marks);
+      });
+      const bool is_short = span < std::min(view_->plan.window.size, 32 * slide);
+      may_grow = is_empty(chunk.rest) && (panes_->memory_bytes < small_chunk_bytes() || is_short);
+      has_few_records_ = panes_->records_within(needed) / kUnrolledRecordsMax <=
+                         static_cast<uint64_t>((needed.end - needed.begin) / slide);
+      if (view_->ranking) chunk = co_await ranked(context_.runtime, view_, std::move(chunk));
+    }
+    if (may_grow && is_whole_stride) chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
     should_skip_ = chunk.results.empty();
-    if (view_->ranking) chunk = co_await ranked(context_.runtime, view_, std::move(chunk));
   } catch (const Error& error) {
     workspace_ = nullptr;
     if (error.is(kSourceChanged)) co_return {.rest = ends};
-    if (!error.is(sqlstate::kOutOfMemory)) throw;
-    chunk_span_ = span / 8 + 1us;
-    if (!is_one_window) co_return {.rest = ends};
-    if (slice_.count < kSlicesMax) {
-      slice_.count *= 4;
-      pull_span_ = kEndOfTime - Timestamp();
-      co_return {.rest = ends};
+    is_crowded = error.is(kCrowded);
+    if (!is_crowded) {
+      if (unrolls || !error.is(sqlstate::kOutOfMemory)) throw;
+      chunk_span_ = span / 8 + 1us;
+      if (!is_one_window) co_return {.rest = ends};
+      if (slice_.count < kSlicesMax) {
+        slice_.count *= 4;
+        pull_span_ = kEndOfTime - Timestamp();
+        co_return {.rest = ends};
+      }
+      slice_ = {};
+      chunk.results.push_back({.window = needed,
+                               .status = needed.end <= sealed ? Status::kFailed : Status::kProvisional,
+                               .error = error});
     }
-    slice_ = {};
-    chunk.results.push_back({.window = needed,
-                             .status = needed.end <= sealed ? Status::kFailed : Status::kProvisional,
-                             .error = error});
   }
-  co_return finished(std::move(chunk), ends, some, marks);
+  if (!is_crowded) co_return finished(std::move(chunk), ends, some, marks);
+  co_await give_way(span);
+  co_return {.rest = ends};
+}
+
+// Takes fewer windows at a time if that would help, and otherwise waits until others are done.
+Task<> Recomputation::give_way(Duration span) {
+  ++context_.runtime.metrics()["window_readers_crowded_total"];
+  const size_t wanted = seat_.bytes();
+  panes_ = nullptr;
+  seat_.set(0);
+  const WindowSpec& window = view_->plan.window;
+  if (span > std::max(window.size, kFirstChunkSlides * window.slide)) {
+    chunk_span_ = span / 4;
+  } else {
+    co_await seat_.await_room(2 * wanted);
+  }
 }
 
 Chunk Recomputation::finished(Chunk chunk, TimeRange ends, TimeRange some,
@@ -278,28 +370,20 @@ Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const p
   if (!unrolled_) unrolled_ = std::make_shared<UnrolledView>(*view_, *context_.router.table(view_->table()));
   workspace_ = nullptr;
   if (is_pinned) co_await pin(marks);
-  PanesFound found;
-  std::optional<uint64_t> joined_as;
-  for (const auto& [set, range] : unrolled_->layers(some)) {
-    std::optional<std::vector<PackedPane>> panes = co_await pull_part(set, range, marks, is_pinned);
-    if (!panes) co_return std::nullopt;
-    if (pulled_stamp_.has_several_versions() || (joined_as && joined_as != pulled_stamp_.any_time)) {
-      if (is_pinned) throw changed_during_read();
-      found = {};
-      co_return co_await sweep_unrolled(some, marks, true);
-    }
-    joined_as = pulled_stamp_.any_time;
-    found.add({std::move(*panes)});
-    // Assembling takes several times what travels.
-    charge_.set(8 * found.bytes());
-    if (charge_.is_excessive()) co_return std::nullopt;
+  std::optional<std::vector<PackedPane>> panes =
+      co_await pull_part(unrolled_->layers(some), marks, is_pinned);
+  if (!panes) co_return std::nullopt;
+  if (pulled_stamp_.has_several_versions()) {
+    if (is_pinned) throw changed_during_read();
+    panes.reset();
+    co_return co_await sweep_unrolled(some, marks, true);
   }
-  if (found.bytes() < kSmallChunkBytes) chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
-  std::optional<std::vector<WindowResult>> results = co_await offload_stoppable(
-      context_.runtime, Priority::kScan,
-      [unrolled = unrolled_, panes = std::move(found.panes)] { return unrolled->assemble(panes); });
+  // Assembling takes several times what travels.
+  hold(8 * PanesFound{*panes}.bytes());
+  if (seat_.is_excessive()) co_return std::nullopt;
+  std::optional<std::vector<WindowResult>> results =
+      co_await work([unrolled = unrolled_, panes = std::move(*panes)] { return unrolled->assemble(panes); });
   if (!results) co_return std::nullopt;
-  should_skip_ = results->empty();
   for (WindowResult& result : *results) {
     if (!missing_.empty() || result.window.end > marks.seal())
       result.status = missing_.empty() ? Status::kProvisional : Status::kIncomplete;
@@ -319,22 +403,21 @@ Task<Chunk> Recomputation::sweep(TimeRange some, const partition::ClockState& ma
   last_loss_ = last_loss(marks.restatements.done, marks);
   const bool slices_source = source_ && slice_.count > 1;
   if (slices_source) co_await source_->begin_slice(needed, demands_of_source());
-  if (!co_await load(needed, marks, false)) {
+  const TimeRange loaded{needed.begin, std::max(needed.end, read_ahead_to_)};
+  if (!co_await load(loaded, marks, false)) {
     start_over(view);
     if (!has_pinned_slices()) co_await pin(marks);
-    if (!co_await load(needed, marks, true)) throw changed_during_read();
+    if (!co_await load(loaded, marks, true)) throw changed_during_read();
   }
   if (slices_source && !source_->end_slice()) throw Error(kSourceChanged, "a view's source has changed");
   const SweepRequest request{some, options_.descending, kChunkWindowsMax,
                              is_incomplete() ? kBeginningOfTime : marks.seal(),
                              is_incomplete() ? Status::kIncomplete : Status::kProvisional};
-  co_return co_await offload_stoppable(
-      context_.runtime, Priority::kScan,
-      [workspace = workspace_, panes = panes_, request, condense = options_.condense] {
-        Chunk chunk = workspace->sweeper.sweep(*panes, request);
-        if (condense != nullptr) std::ranges::for_each(chunk.results, condense);
-        return chunk;
-      });
+  co_return co_await work([workspace = workspace_, panes = panes_, request, condense = options_.condense] {
+    Chunk chunk = workspace->sweeper.sweep(*panes, request);
+    if (condense != nullptr) std::ranges::for_each(chunk.results, condense);
+    return chunk;
+  });
 }
 
 // `some` is one window. Its rows must still fit, but those are few if it has a HAVING.
@@ -524,10 +607,10 @@ Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& ma
             ? TimeRange{held_.end, held_.end + std::min(pull_span_, needed.end - held_.end)}
             : TimeRange{held_.begin - std::min(pull_span_, held_.begin - needed.begin), held_.begin};
     std::optional<std::vector<PackedPane>> pulled =
-        co_await pull_part(set_, part, marks, has_pinned_slices() || is_repeated);
-    if (pulled) charge_.set(panes_->memory_bytes + bytes_to_unpack(*panes_, *pulled));
-    if (!pulled || charge_.is_excessive()) {
-      charge_.set(2 * panes_->memory_bytes);
+        co_await pull_part({{set_, part}}, marks, has_pinned_slices() || is_repeated);
+    if (pulled) hold(panes_->memory_bytes + bytes_to_unpack(*panes_, *pulled));
+    if (!pulled || seat_.is_excessive()) {
+      seat_.set(2 * panes_->memory_bytes);
       // Part of a pane has about as many groups as all of it.
       const bool needs_slices = slice_.count < kSlicesMax &&
                                 part.end <= set_->between_edges(part.begin).end &&
@@ -550,53 +633,64 @@ Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& ma
     // Or after one crowded instant, the rest of a day would be pulled in milliseconds.
     if (PanesFound{*pulled}.bytes() < kSmallChunkBytes / 16)
       pull_span_ = std::max(pull_span_, 2 * std::min(part.end - part.begin, kChunkSpanMax));
-    panes_ = co_await offload(context_.runtime, Priority::kScan,
-                              [workspace = workspace_, kept = held_, added = std::move(*pulled)] {
-                                PaneStore& store = workspace->store;
-                                store.erase({.end = kept.begin});
-                                store.erase({.begin = kept.end});
-                                store.collect_garbage();
-                                store.add(added);
-                                store.compact({}, {});
-                                return store.snapshot();
-                              });
+    panes_ = co_await work([workspace = workspace_, kept = held_, added = std::move(*pulled)] {
+      PaneStore& store = workspace->store;
+      store.erase({.end = kept.begin});
+      store.erase({.begin = kept.end});
+      store.collect_garbage();
+      store.add(added);
+      store.compact({}, {});
+      return store.snapshot();
+    });
     held_ = hull(held_, part);
     // Assembling takes about as much again.
-    charge_.set(2 * panes_->memory_bytes);
-    if (charge_.is_excessive()) throw too_large(*view_);
+    hold(2 * panes_->memory_bytes);
+    if (seat_.is_excessive()) throw too_large(*view_);
   }
   co_return true;
 }
 
-// Nothing if it is too much. Pinned parts are all of the moment of the last pin().
-Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPaneSet set, TimeRange part,
+// The panes of all the layers, or nothing if they are too much. Pinned parts are all of the moment of the
+// last pin().
+Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(std::vector<UnrolledView::Layer> layers,
                                                                       const partition::ClockState& marks,
                                                                       bool is_pinned) {
-  if (source_) co_return co_await source_->pull(std::move(set), part, slice_, marks, demands_of_source());
+  const TimeRange part = hull(layers.front().range, layers.back().range);
+  if (source_) co_return co_await source_->pull(layers.front().set, part, slice_, marks, demands_of_source());
   // A deposed leader would lack late records of any time.
   const partition::ReadLevel level{.confirmed = true,
                                    .sealed_through = std::min(part.end, marks.seal()),
                                    .restated = marks.restatements_done()};
   const partition::TablePtr table = context_.router.table(view_->table());
-  Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan},
-               {{std::move(set), part}}};
+  Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan}};
+  request.terms.pacing = pacing_;
+  for (auto& [set, range] : layers) request.sets.push_back({std::move(set), range});
   const std::shared_ptr<PinnedRead> pin = is_pinned ? pin_ : options_.of_source.pin;
   if (pin) pin->apply_to(request.terms);
   Pulled pulled;
   do {
     request.terms.is_apart = is_slow_;
     pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
-  } while (pulled.sets[0].is_slow && !std::exchange(is_slow_, true));
+    for (const PanesFound& found : pulled.sets)
+      seat_.cost()->add(SetCost::Work::kScanning, found.processor_time);
+  } while (std::ranges::any_of(pulled.sets, &PanesFound::is_slow) && !std::exchange(is_slow_, true));
   leave_out(pulled.missing);
   if (!pulled.is_consistent && pin && pin->has_begun()) throw changed_during_read();
   if (!pulled.is_consistent) throw loss_during_read(*view_);
   if (pulled.cutoff > part.begin)
     throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
-  if (pulled.sets[0].error) throw Error(*pulled.sets[0].error);
-  if (pulled.sets[0].is_too_much) co_return std::nullopt;
+  std::vector<PackedPane> panes;
   pulled_stamp_ = pulled.sets[0].changes.stamp;
+  for (PanesFound& found : pulled.sets) {
+    if (found.error) throw Error(*found.error);
+    if (found.is_too_much) co_return std::nullopt;
+    // The steps of a convoy can have given the layers different states of a dimension.
+    if (found.changes.stamp.has_several_versions() || found.changes.stamp.any_time != pulled_stamp_.any_time)
+      pulled_stamp_.versions = DimensionStamp::kSeveralVersions;
+    std::ranges::move(found.panes, std::back_inserter(panes));
+  }
   if (pin) pin->note_answer(pulled.sets[0]);
-  co_return std::move(pulled.sets[0].panes);
+  co_return panes;
 }
 
 }  // namespace millrace::window

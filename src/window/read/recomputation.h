@@ -5,6 +5,7 @@
 #include "window/definition/end_set.h"
 #include "window/panes/sweep.h"
 #include "window/read/pinned_read.h"
+#include "window/read/readers.h"
 #include "window/read/source_rows.h"
 #include "window/read/unrolled_view.h"
 #include "window/results/window_version.h"
@@ -33,9 +34,13 @@ class Recomputation {
 
   void demand_of_source(ReadDemands demands) { options_.of_source = std::move(demands); }
 
+  // Lets leaders keep it waiting, so as to read the records for other views in the same scans. It is for
+  // closed windows, in ascending order. `before_waiting` is called by each take().
+  void join_convoys(std::function<void()> before_waiting);
+
   // Some windows from one end of `ends`: perhaps none, but it always leaves less. Those that `marks` closes
-  // are final. Throws kClockMoved.
-  Task<Chunk> take(TimeRange ends, partition::ClockState marks);
+  // are final. Throws kClockMoved. `goes_on` says that later windows than those will be asked for too.
+  Task<Chunk> take(TimeRange ends, partition::ClockState marks, bool goes_on = false);
 
   struct Part {
     WindowResult result;
@@ -91,7 +96,12 @@ class Recomputation {
   Chunk finished(Chunk chunk, TimeRange ends, TimeRange some, const partition::ClockState& marks) const;
   bool has_pinned_slices() const;
   Task<bool> load(TimeRange needed, const partition::ClockState& marks, bool is_repeated);
-  Task<std::optional<std::vector<PackedPane>>> pull_part(SharedPaneSet set, TimeRange part,
+  void hold(size_t bytes);
+  Task<> give_way(Duration span);
+  size_t small_chunk_bytes() const;
+  template <class Job>
+  auto work(Job job) const;
+  Task<std::optional<std::vector<PackedPane>>> pull_part(std::vector<UnrolledView::Layer> layers,
                                                          const partition::ClockState& marks, bool is_pinned);
 
   const Context& context_;
@@ -123,7 +133,11 @@ class Recomputation {
   bool is_slow_ = false;
   Duration chunk_span_;  // Of window ends. It grows for as long as the panes stay small.
   Duration pull_span_ = kEndOfTime - Timestamp();
-  Charge charge_;
+  bool has_few_records_ = false;  // In each window of the last chunk.
+  Pacing pacing_;
+  std::function<void()> before_waiting_;        // Only in convoys.
+  Timestamp read_ahead_to_ = kBeginningOfTime;  // Where the others of a convoy stop too.
+  Readers::Seat seat_;
 };
 
 }  // namespace millrace::window

@@ -4,6 +4,7 @@
 #include "column/kernels.h"
 #include "window/definition/stacking.h"
 #include "window/read/reader.h"
+#include "window/read/readers.h"
 #include "window/read/subtotals.h"
 #include "window/scan/scan.h"
 #include "window/source/survey.h"
@@ -61,17 +62,17 @@ uint64_t digest_of(std::span<const WindowResult> windows) {
 class Aggregation {
  public:
   // It adds its rows to `digest`, if there is one.
-  Aggregation(const Context& context, const View& view, const SharedPaneSet& set, TimeRange part, Shard slice,
-              std::optional<uint64_t>& digest)
+  Aggregation(const Context& context, const SharedView& view, const SharedPaneSet& set, TimeRange part,
+              Shard slice, std::optional<uint64_t>& digest)
       : context_(context),
         digest_(digest),
         part_(part),
-        time_column_(view.plan.table_columns),
+        time_column_(view->plan.table_columns),
         filler_(std::make_shared<Filler>(
             std::make_shared<CompiledPaneSet>(set->def, slice), part,
             [set, part](Timestamp time) { return intersection(set->between_edges(time), part); })),
         filling_(context.runtime, 1),
-        charge_(context) {}
+        seat_(context, view) {}
 
   void add(WindowResult rows) {
     if (rows.error) {
@@ -94,11 +95,12 @@ class Aggregation {
     for (const WindowResult& rows : std::exchange(waiting_, {}))
       scan->read(std::make_unique<RowCursor>(rows, scan->spec().columns));
     for (bool has_more = true; has_more;) {
-      has_more = co_await offload_stoppable(context_.runtime, Priority::kScan,
-                                            [scan] { return scan->step(kStepBytes); });
+      has_more = co_await offload_stoppable(
+          context_.runtime, Priority::kScan,
+          timed(seat_.cost(), SetCost::Work::kScanning, [scan] { return scan->step(kStepBytes); }));
       // Growing or packing takes about as much again.
-      charge_.set(2 * filler_->memory_bytes());
-      is_too_much_ = charge_.is_excessive();
+      seat_.set(2 * filler_->memory_bytes());
+      is_too_much_ = seat_.is_excessive();
       if (is_too_much_) co_return false;
     }
     context_.runtime.metrics()["window_source_rows_total"] += static_cast<int64_t>(scan->records_read());
@@ -125,7 +127,7 @@ class Aggregation {
   std::map<Timestamp, PackedPane> failed_;  // By start.
   Turns filling_;
   bool is_too_much_ = false;
-  Charge charge_;
+  Readers::Seat seat_;
 };
 
 // Adds all their pages, and catches up.
@@ -257,7 +259,7 @@ Task<std::optional<std::vector<PackedPane>>> SourceRows::pull(SharedPaneSet set,
 Task<std::optional<std::vector<PackedPane>>> SourceRows::aggregate(SharedPaneSet set, TimeRange part,
                                                                    Shard slice, ReadDemands demands) {
   if (is_empty(part)) co_return std::vector<PackedPane>();
-  Aggregation aggregation(context_, *view_, set, part, slice, digest_);
+  Aggregation aggregation(context_, view_, set, part, slice, digest_);
   Task<bool> reading =
       kept_ && slice.count > 1 ? kept_->read(part, aggregation) : read(part, std::move(demands), aggregation);
   if (!co_await reading) co_return std::nullopt;

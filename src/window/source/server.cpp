@@ -2,6 +2,7 @@
 
 #include "partition/host/disk_watch.h"
 #include "partition/table/small_dimension.h"
+#include "window/definition/end_set.h"
 #include "window/definition/milestone.h"
 #include "window/source/pull.h"
 #include "window/source/survey.h"
@@ -122,7 +123,7 @@ Task<PullPanes::Reply> PaneServer::answer(PullPanes request) {
   const PullTerms terms = request.terms;
   return partition::unless_disk_hangs(
       context_.runtime, context_.partitions, terms.table,
-      answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_), "answered"));
+      answer_with(std::move(request), std::bind_front(&ReadQueue::answer, &reads_), "answered"));
 }
 
 Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
@@ -149,6 +150,8 @@ Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) {
     reply.seal = std::min(reply.seal, view.header.seal);
     reply.restated = std::max(reply.restated, view.header.restated);
     std::ranges::copy(view.header.changes.after(request.changes_after), std::back_inserter(reply.changes));
+    // Most surveys ask only for the marks, and an extent costs a pass over the stray records in memory.
+    if (request.range.begin >= kUsableTime.end) continue;
     const std::optional<TimeRange> extent = view.records.extent(request.range);
     if (extent) widen(reply.extent, intersection(*extent, request.range));
   }

@@ -1,7 +1,7 @@
 // Answers requests for panes and surveys, as a leader or as a gatherer.
 #pragma once
 
-#include "window/source/cache.h"
+#include "window/source/read_queue.h"
 
 namespace millrace::window {
 
@@ -33,6 +33,7 @@ class PaneServer {
   std::map<PaneSetId, Remembered> sets_;
   Instant forgotten_at_;
   PaneCache cache_;
+  ReadQueue reads_{context_, std::bind_front(&PaneCache::answer, &cache_)};
   std::vector<std::shared_ptr<void>> handlers_;
 };
 

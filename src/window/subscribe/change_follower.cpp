@@ -11,6 +11,15 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 // The windows of one round come due together, and are then read at once. So while any wait, rounds are few.
 constexpr Duration kBusyRoundsEvery = ChangeFollower::kWholePeriod / 4;
+// A late batch gets its first restatement at once, and the next has the rest of it. So windows are read only
+// once that has come, or else they would be read twice. Changes that keep coming wait only at first.
+constexpr Duration kBulkTime = 10min;
+constexpr Duration kBatchEndsAfter = 3s;
+constexpr Duration kBatchAwaitedMax = 7s;
+constexpr Duration kBulkCountsFor = 1min;
+constexpr size_t kWindowsAheadMax = 256;
+// Runs of changed windows are read together within so many slides. Sender names fewer empty windows in more.
+constexpr int kSlidesPerRead = 8192;
 
 // Whether it is a roll-up, or is stacked on one.
 bool shows_saved_windows(const Context& context, const catalog::ViewDef& view) {
@@ -77,6 +86,9 @@ Task<> ChangeFollower::follow_next() {
     }
     co_return co_await outbox_.backlog().pacer().wait(Pacer::For::kNotices);
   }
+  if (restatement && restatement->is_bulk && !restatement->to_read.empty() &&
+      sender_.cursor().restating == 0 && std::exchange(bulk_counts_until_, now + kBulkCountsFor) <= now)
+    co_return co_await await_rest_of_batch();
   if (!restatement) restatement = {.number = followed(), .place = place_};
   while (sender_.cursor().through < restatement->finals_through) co_await sender_.advanced().wait();
   while (!sent_whole_.empty() && now - sent_whole_.front().first >= kWholePeriod) sent_whole_.pop_front();
@@ -98,6 +110,13 @@ Task<> ChangeFollower::follow_next() {
     co_await sleep(context_.runtime, std::max<Duration>(next_round_at - context_.runtime.now(), 0us));
 }
 
+Task<> ChangeFollower::await_rest_of_batch() {
+  const Instant deadline = context_.runtime.now() + kBatchAwaitedMax;
+  while (
+      co_await channel_.restated().wait_until(std::min(context_.runtime.now() + kBatchEndsAfter, deadline)))
+    continue;
+}
+
 void ChangeFollower::note_restated(Timestamp end) {
   if (sender_.options().emit != Emit::kChanges)
     sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});
@@ -109,6 +128,8 @@ void ChangeFollower::note_version(const WindowVersion& window_version) {
   std::erase_if(last_moves_, [this](const auto& window) {
     return window.second <= followed() || window.first <= channel_.result_log().covered_after();
   });
+  if (last_moves_.size() > kWindowsAheadMax)
+    unknown_through_ = std::max(unknown_through_, last_moves_.extract(last_moves_.begin()).key());
 }
 
 ChangedWindows ChangeFollower::changed(ChangeSpan span) const {
@@ -129,7 +150,7 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
 
   const Timestamp covered_after =
       follows_rows && cursor.restated >= std::max(start_.exact_after, result_log.exact_after())
-          ? std::max({result_log.covered_after(), sender_.unsure_through(),
+          ? std::max({result_log.covered_after(), unknown_through_, sender_.unsure_through(),
                       cursor.restated < ahead_until_ ? ahead_through_ : kBeginningOfTime})
           : kEndOfTime;
   // Its options can change while its results stay.
@@ -138,6 +159,7 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
   const Timestamp wanted_after = start_.chose_beginning ? start_.began_after : kBeginningOfTime;
   for (const ChangedWindows::Stretch& stretch : changed({followed(), next.number}).stretches) {
     if (is_empty(stretch.ends)) continue;
+    next.is_bulk |= !stretch.may_remove_rows && stretch.times.begin < stretch.times.end - kBulkTime;
     const Timestamp horizon =
         sender_.keeps_copy() ? wanted_after : std::max(stretch.seal - within, wanted_after);
     if (!sender_.keeps_copy())
@@ -227,9 +249,17 @@ Task<> ChangeFollower::send(Restatement restatement) {
     const TimeRange period = period_of(announced);
     co_await sender_.send_changed(period, std::min(period.end, first_sent - 1us));
   }
-  for (const TimeRange ends : to_read.ranges()) {
-    co_await send_rows_before(ends.begin, restatement);
-    co_await send_read(ends, restatement.number);
+  for (std::span runs = to_read.ranges(); !runs.empty();) {
+    const Timestamp begin = runs.front().begin;
+    co_await send_rows_before(begin, restatement);
+    const Timestamp next_rows = restatement.rows.empty() ? kEndOfTime : restatement.rows.begin()->first;
+    EndSet together;
+    do {
+      together.add(runs.front());
+      runs = runs.subspan(1);
+    } while (!runs.empty() && runs.front().begin < next_rows &&
+             (runs.front().end - begin) / view_->plan.window.slide < kSlidesPerRead);
+    co_await send_read(std::move(together), restatement.number);
   }
   co_await send_rows_before(kEndOfTime, restatement);
   if (moves_cursor) sender_.end_restatement();
@@ -243,17 +273,22 @@ Task<> ChangeFollower::send_rows_before(Timestamp end, Restatement& restatement)
   for (auto& rows = restatement.rows; !rows.empty() && rows.begin()->first < end; rows.erase(rows.begin())) {
     co_await outbox_.wait_for_room();
     const auto& [first, changes] = *rows.begin();
-    if (!co_await sender_.send_rows(changes)) co_await send_read({first, first + 1us}, restatement.number);
+    if (co_await sender_.send_rows(changes)) continue;
+    EndSet whole;
+    whole.add({first, first + 1us});
+    co_await send_read(std::move(whole), restatement.number);
   }
 }
 
-Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
+Task<> ChangeFollower::send_read(EndSet runs, uint32_t number) {
+  const TimeRange ends = runs.hull();
   const Cursor& cursor = sender_.cursor();
   if (is_empty(view_->windows.trimmed(ends))) co_return;
   EndSet reduced = changed({cursor.restated, number}).reduced_ends();
   reduced.add({kBeginningOfTime + 1us, cursor.former_rows_through + 1us});
-  reduced = reduced.within(ends);
+  reduced = reduced.without(reduced.without(runs));
   History::Terms terms{number, sender_.sends_rows()};
+  if (runs.ranges().size() > 1) terms.only = runs;
   // A saved window has every change from before the cutoff passed it.
   if (!shows_saved_windows(context_, *view_->def)) terms.sends_after = cursor.restated;
   if (!reduced.empty()) {
@@ -275,8 +310,9 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   if (sender_.keeps_copy()) {
     const TimeRange copied =
         reduced.empty() ? TimeRange{kEndOfTime, kEndOfTime} : sender_.emptied_in_bulk(reduced.hull());
-    walk.on_passed = [this, copied](TimeRange passed) {
-      return sender_.send_emptied(intersection(passed, copied));
+    walk.on_passed = [this, copied, &runs](TimeRange passed) -> Task<> {
+      const EndSet emptied = runs.within(intersection(passed, copied));
+      for (const TimeRange some : emptied.ranges()) co_await sender_.send_emptied(some);
     };
   }
   walk.on_retired = [this, &walk](TimeRange last) -> Task<> {
@@ -288,8 +324,11 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   // A window that comes out unchanged or empty has cost as much, and a meter with a wrong clock changes the
   // same old windows in every restatement.
   if (sender_.options().emit != Emit::kChanges) {
-    while (!sent_whole_.empty() && hull(ends, sent_whole_.back().second) == ends) sent_whole_.pop_back();
-    sent_whole_.emplace_back(context_.runtime.now(), ends);
+    const auto is_within_a_run = [&](TimeRange sent) {
+      return runs.contains(sent.begin) && sent.end <= runs.stretch_around(sent.begin).end;
+    };
+    while (!sent_whole_.empty() && is_within_a_run(sent_whole_.back().second)) sent_whole_.pop_back();
+    for (const TimeRange run : runs.ranges()) sent_whole_.emplace_back(context_.runtime.now(), run);
   }
   sender_.restate_through(walk.through);
 }

@@ -50,6 +50,7 @@ class ChangeFollower {
     EndSet announced;                             // They are before restate_within, or a chosen beginning.
     EndSet altered;                               // The others.
     EndSet to_read;
+    bool is_bulk = false;                       // Records have been added all over a long time.
     Timestamp sent_through = kBeginningOfTime;  // By a try that failed. The cursor may not have moved.
     Waiting waiting;
     std::map<Timestamp, std::vector<WindowChange>> rows;  // By end.
@@ -60,6 +61,7 @@ class ChangeFollower {
   Task<> await_mergers();
   Task<> announce_overdue();
   Task<> follow_next();
+  Task<> await_rest_of_batch();
   ChangedWindows changed(ChangeSpan span) const;
   std::optional<Restatement> next_restatement() const;
   void leave_waiting(Restatement& restatement) const;
@@ -67,7 +69,7 @@ class ChangeFollower {
   Instant next_due() const;
   Task<> send(Restatement restatement);
   Task<> send_rows_before(Timestamp end, Restatement& restatement);
-  Task<> send_read(TimeRange ends, uint32_t number);
+  Task<> send_read(EndSet runs, uint32_t number);
   TimeRange period_of(const EndSet& ends) const;
 
   const Context& context_;
@@ -77,6 +79,7 @@ class ChangeFollower {
   Sender& sender_;
   Start start_;
   Stamp place_ = 0;
+  Instant bulk_counts_until_;
   uint32_t followed_ = 0;  // The subscriber has the restatements through this, but for `waiting_`.
   Waiting waiting_;
   std::optional<Restatement> begun_;  // If it sends whole windows, and has not ended.
@@ -88,6 +91,7 @@ class ChangeFollower {
   uint32_t ahead_until_ = 0;
   // By end, the WindowVersion::last_move of the subscriber's windows that are ahead of its restatement.
   std::map<Timestamp, uint32_t> last_moves_;
+  Timestamp unknown_through_ = kBeginningOfTime;  // It stands for those that did not fit there.
   TaskScope tasks_;
 };
 

@@ -43,9 +43,12 @@ Channel::Channel(const Context& context, SharedView view, std::shared_ptr<ShardC
       combiner_(std::move(combiner)),
       clock_(context.partitions.clock(view_->table())),
       restated_(context.runtime),
-      subtotals_(Subtotals::keep(context, view_)) {
+      subtotals_(Subtotals::keep(context, view_)),
+      use_(Readers::of(context).use_of(view_)) {
   const Timestamp closed = closed_through(view_->windows, marks.seal());
   Timestamp before = closed_through(view_->windows, std::max(closed - 1us, kBeginningOfTime));
+  // Whoever asks for earlier windows does not make the view late.
+  use_->final_through = std::max(use_->final_through, before);
   if (cursor && marks.restatements.losses_after(cursor->restated).empty() &&
       cursor->through >= before - kResumedSpanMax)
     before = std::min(before, cursor->through);

@@ -26,6 +26,7 @@ class Channel {
   Signal& changed() { return outlet_->changed; }
   // Notified when either has a new restatement.
   Signal& restated() { return restated_; }
+  Readers::Use& use() { return *use_; }
   // Call every second or two.
   void tick();
 
@@ -48,6 +49,7 @@ class Channel {
   SharedOutlet outlet_;
   Signal restated_;
   std::shared_ptr<const Subtotals> subtotals_;
+  std::shared_ptr<Readers::Use> use_;
   std::map<Emit, int> subscribers_;
   std::vector<std::pair<std::shared_ptr<History>, Instant>> histories_;  // With when each was last in use.
   std::map<std::pair<std::string, std::optional<expr::Expr>>, std::weak_ptr<Renderer>> renderers_;

@@ -23,12 +23,17 @@ History::History(const Context& context, const SharedView& view, Timestamp after
   reader_->require({through, terms.restated, terms.takes_rows, view->is_stacked(), terms.sends_after});
   reader_->use(std::move(subtotals));
   reader_->include_empty(terms.including_empty);
+  if (!terms.only.empty()) reader_->keep_to(terms.only);
+  reader_->join_convoys([this] {
+    if (!std::exchange(awaits_leaders_, true)) extended_.notify();
+  });
 }
 
 bool History::can_go_on_from(Timestamp after, const Terms& terms) const {
   return !is_abandoned_ && terms.restated <= terms_.restated && (terms_.takes_rows || !terms.takes_rows) &&
-         terms.including_empty == terms_.including_empty && terms.sends_after >= terms_.sends_after &&
-         windows_.from() <= after && (after < windows_.through() || (after == windows_.through() && reader_));
+         terms.only.ranges() == terms_.only.ranges() && terms.including_empty == terms_.including_empty &&
+         terms.sends_after >= terms_.sends_after && windows_.from() <= after &&
+         (after < windows_.through() || (after == windows_.through() && reader_));
 }
 
 Task<> History::extend() {
@@ -45,7 +50,8 @@ Task<> History::extend() {
 // Not a task of any one subscriber's, which may leave while others wait.
 Task<> History::read() {
   const Instant now = reading_since_ = context_.runtime.now();
-  windows_.trim(now, std::min(kKeptBytesMax, context_.memory->limit_bytes / 16));
+  windows_.trim(
+      now, std::min({kKeptBytesMax, context_.memory->limit_bytes / 16, Readers::of(context_).share_bytes()}));
   windows_.drop_finals_through(spooled_through_);
   try {
     for (bool has_ready = true; has_ready; has_ready = reader_ && reader_->has_window_version()) {
@@ -63,6 +69,7 @@ Task<> History::read() {
     error_ = error;
     reader_ = nullptr;
   }
+  awaits_leaders_ = false;
   charge_.set(windows_.memory_bytes());
   extended_.notify();
 }

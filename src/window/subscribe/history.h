@@ -16,6 +16,7 @@ class History {
     // Windows that end here are included even if they have no records.
     TimeRange including_empty{kEndOfTime, kEndOfTime};
     uint32_t sends_after = UINT32_MAX;  // As in Required.
+    EndSet only;                        // Unless it is empty, the other windows are left out.
   };
 
   // The windows that end after `after` and by `through`.
@@ -26,10 +27,13 @@ class History {
   const ResultLog& windows() const { return windows_; }
   // Whether the window that follows `after` is among those, or is the next to be read.
   bool can_go_on_from(Timestamp after, const Terms& terms) const;
-  // Reads some more, or waits for whoever does. Throws what reading throws.
+  // Reads some more, or waits for whoever does. It also returns when that begins to await the leaders. Throws
+  // what reading throws.
   Task<> extend();
   // How long the reading that extend() would wait for has been under way.
   Duration reading_for() const { return tasks_.size() > 0 ? context_.runtime.now() - reading_since_ : 0us; }
+  // Whether that reading is in their queue, where it may meet other views' and share their scans.
+  bool awaits_leaders() const { return awaits_leaders_; }
   // Nobody is to go on from it, since the pages of one of its windows could not be had.
   void abandon() { is_abandoned_ = true; }
   // The last window that was passed over because retention had cut into it.
@@ -47,6 +51,7 @@ class History {
   std::optional<Error> error_;
   Timestamp spooled_through_ = kBeginningOfTime;  // The last window that is on disk.
   bool is_abandoned_ = false;
+  bool awaits_leaders_ = false;
   Instant reading_since_;
   Signal extended_;
   Charge charge_;

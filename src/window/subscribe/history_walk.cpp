@@ -1,5 +1,7 @@
 #include "window/subscribe/history_walk.h"
 
+#include "base/handle.h"
+
 namespace millrace::window {
 namespace {
 
@@ -10,9 +12,14 @@ constexpr Duration kSlowHistory = 3s;
 }  // namespace
 
 Task<bool> HistoryWalk::run(Runtime& runtime, Channel& channel, Outbox& outbox) {
+  Readers::Use& use = channel.use();
+  const size_t for_finals = lane == Backlog::Lane::kFinals ? 1 : 0;
+  use.awaiting_finals += for_finals;
+  const std::shared_ptr<void> awaiting =
+      on_release([&use, for_finals] { use.awaiting_finals -= for_finals; });
   Turns& turns = outbox.backlog().history_turns(lane);
   Turns::Turn turn = co_await turns.take();
-  const Instant turn_ends = runtime.now() + kTurn;
+  Instant turn_ends = runtime.now() + kTurn;
   if (!outbox.has_room()) co_return false;
   Timestamp retired_through = after;
   for (std::shared_ptr<History> history; after < through;) {
@@ -20,8 +27,12 @@ Task<bool> HistoryWalk::run(Runtime& runtime, Channel& channel, Outbox& outbox) 
     if (after == history->windows().through()) {
       const Timer yielding = runtime.after(std::max(kSlowHistory - history->reading_for(), Duration()),
                                            [&turn] { turn = nullptr; });
+      if (history->awaits_leaders()) turn = nullptr;
       co_await history->extend();
-      if (!turn) turn = co_await turns.take();
+      if (!turn && !history->awaits_leaders()) {
+        turn = co_await turns.take();
+        turn_ends = runtime.now() + kTurn;
+      }
       continue;
     }
     const std::optional<TimeRange> retired = history->last_retired();
@@ -48,6 +59,7 @@ Task<bool> HistoryWalk::run(Runtime& runtime, Channel& channel, Outbox& outbox) 
       }
     }
     after = std::min(end, through);
+    if (for_finals > 0) use.final_through = std::max(use.final_through, after);
     if (after == through) break;
     if (!turn) turn = co_await turns.take();
     while (!co_await outbox.wait_for_room(runtime.now() + kTurn / 10)) {
