@@ -1,7 +1,7 @@
 // Answers requests for panes and surveys, as a leader or as a gatherer.
 #pragma once
 
-#include "window/source/pane_source.h"
+#include "window/source/read_queue.h"
 
 namespace millrace::window {
 
@@ -32,6 +32,7 @@ class PaneServer {
   std::map<PaneSetId, Remembered> sets_;
   Instant forgotten_at_;
   PaneSource source_;
+  ReadQueue reads_{context_, std::bind_front(&PaneSource::answer, &source_)};
   std::vector<std::shared_ptr<void>> handlers_;
 };
 
