@@ -13,6 +13,8 @@ namespace {
 // this bit in its number of groups.
 constexpr size_t kBatchPairs = size_t{1} << 24;
 constexpr uint32_t kMoreFollow = uint32_t{1} << 31;
+// As many as a batch of their keys can have.
+constexpr size_t kGroupsMax = size_t{1} << 27;
 
 // A value counts once for each merge that has brought it, so that a merge can be undone.
 class DistinctIntegers final : public Cells {
@@ -91,7 +93,7 @@ class DistinctIntegers final : public Cells {
       has_more = (head & kMoreFollow) != 0;
       const size_t size = head & ~kMoreFollow;
       const Batch saved = Batch::decode(in);
-      check_saved(size >= size_ &&
+      check_saved(size >= size_ && size <= kGroupsMax &&
                   std::ranges::equal(saved.columns, std::array{kInteger, type()}, {}, &Column::type));
       size_ = size;
       const RowSpan groups = saved.columns[0].as<uint32_t>();

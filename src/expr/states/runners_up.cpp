@@ -159,12 +159,16 @@ class RunnersUp final : public Cells {
     check_saved(saved.type == type_ && counts.type == kBigint && saved.size() == counts.size() &&
                 saved.size() % kPlaces == 0);
     const auto slots = saved.as<Slot>();
-    grow(groups ? groups->size() : slots.size() / kPlaces);
-    for (size_t cell = 0; cell < size(); ++cell) {
+    const size_t cell_count = groups ? groups->size() : slots.size() / kPlaces;
+    cells_.reserve(cell_count);
+    const char* const nulls = null_flags(saved);
+    for (size_t cell = 0; cell < cell_count; ++cell) {
+      Podium podium;
       for (size_t place = 0, i = (groups ? (*groups)[cell] : cell) * kPlaces; place < kPlaces; ++place, ++i) {
-        cells_[cell].keys[place] = saved.is_null(i) ? kWorst : to_key(slots[i]);
-        cells_[cell].counts[place] = counts.as<int64_t>()[i];
+        podium.keys[place] = nulls != nullptr && nulls[i] != 0 ? kWorst : to_key(slots[i]);
+        podium.counts[place] = counts.as<int64_t>()[i];
       }
+      cells_.push_back(podium);
     }
   }
 

@@ -10,6 +10,8 @@ namespace millrace::window {
 
 // A waiting request is answered after this long, even if there is nothing to tell or the answer is "busy".
 inline constexpr Duration kWaitMax = 2s;
+// A follower lists all its views at least this often, which renews its interest in them.
+inline constexpr Duration kListedEvery = 1s;
 // Silence ends a call long before this.
 inline constexpr Duration kAnswerTimeMax = 10min;
 
@@ -26,11 +28,16 @@ struct Role {
 struct Interest {
   std::vector<Seen> views;
   std::vector<partition::PartitionId> missing;  // As last heard.
+  Since<8> since_8;
+  uint64_t listing = 0;  // Names a list of all the views, which the other side may keep for a while.
+  bool amends = false;   // Whether `views` are only those of that list that have changed.
 };
 
 struct FollowReply {
   std::vector<ResultDelta> news;
   std::vector<partition::PartitionId> missing;  // The groups that results are waiting for.
+  Since<8> since_8;
+  bool has_listing = false;  // Whether the next request may amend this one's.
 };
 
 // Waits for news of any of the views.

@@ -196,8 +196,10 @@ Task<> Restater::compare(Job& job) {
   std::map<Likeness, std::vector<Target*>> alike;
   for (Target& target : job.targets) alike[likeness_of(target, *after->set)].push_back(&target);
 
+  // Each kind of window reads the same panes, before and after.
+  const auto memo = std::make_shared<BlockMemo>(shared_.context.memory->limit_bytes / 16);
   for (const auto& [likeness, targets] : alike) {
-    ChangeSweep::Request request{.after = after, .whole_through = likeness.whole_through};
+    ChangeSweep::Request request{.after = after, .whole_through = likeness.whole_through, .memo = memo};
     for (const Target* target : targets) request.views.push_back(target->served.binding);
     if (likeness.has_siblings) {
       std::shared_ptr<Siblings>& siblings = siblings_[likeness.keys];
@@ -222,6 +224,7 @@ Task<> Restater::compare(Job& job) {
 
 Task<> Restater::compare(Job& job, ChangeSweep::Request request, std::span<Target* const> targets) {
   const Context& context = shared_.context;
+  const std::shared_ptr<const BlockMemo> memo = request.memo;
   const auto sweep = std::make_shared<ChangeSweep>(std::move(request));
   for (bool has_more = true; has_more;) {
     Step step = co_await offload_stoppable(
@@ -236,7 +239,7 @@ Task<> Restater::compare(Job& job, ChangeSweep::Request request, std::span<Targe
       failed_through = std::max(failed_through, end);
     }
     job.bytes += step.bytes;
-    job_charge_.set(job.bytes);
+    job_charge_.set(job.bytes + memo->memory_bytes());
     has_more = step.has_more;
   }
   context.runtime.metrics()["window_groups_restated_total"] += sweep->groups_assembled();

@@ -4,7 +4,7 @@ namespace millrace::window {
 namespace {
 
 // Outlasts the change of a combiner.
-constexpr Duration kLease = 2 * kWaitMax + 2s;
+constexpr Duration kLease = 2 * kWaitMax + kListedEvery + 2s;
 // Results come in bursts, and one answer can carry many.
 constexpr Duration kLinger = 10ms;
 constexpr Duration kFinalsKeptFor = 10s;
@@ -73,12 +73,36 @@ void ResultLogSet::close() {
   announce();
 }
 
+std::shared_ptr<const ResultLogSet::Listing> ResultLogSet::note(const Address& node,
+                                                                const Interest& interest) {
+  const Instant now = context_.runtime.now();
+  const auto view_of = [](const Listing::Entry& entry) { return entry.seen.view; };
+  if (!interest.amends) {
+    const auto listing = std::make_shared<Listing>(interest.listing, now + 2 * kListedEvery);
+    for (const Seen& seen : interest.views)
+      listing->entries.emplace_back(seen, follow(node, seen, now + kLease));
+    std::ranges::sort(listing->entries, {}, view_of);
+    return listing->entries.empty() ? listing : listings_[node] = listing;
+  }
+  const auto kept = listings_.find(node);
+  if (kept == listings_.end() || kept->second->id != interest.listing || kept->second->until < now)
+    return nullptr;
+  std::vector<Listing::Entry>& entries = kept->second->entries;
+  for (const Seen& seen : interest.views) {
+    const auto entry = std::ranges::lower_bound(entries, seen.view, {}, view_of);
+    if (entry == entries.end() || entry->seen.view != seen.view) return nullptr;
+    *entry = {seen, follow(node, seen, now + kLease)};
+  }
+  return kept->second;
+}
+
 Task<FollowReply> ResultLogSet::answer(Address node, Interest interest) {
   const Instant deadline = context_.runtime.now() + kWaitMax;
   nudged_.erase(node);
-  for (const Seen& seen : interest.views) follow(node, seen, context_.runtime.now() + kLease);
+  const std::shared_ptr<const Listing> listing = note(node, interest);
+  if (!listing) co_return FollowReply{.missing = missing_};
   for (bool is_over = false;;) {
-    FollowReply letter{news_for(interest.views), missing_};
+    FollowReply letter{.news = news_for(*listing), .missing = missing_, .has_listing = true};
     if (!letter.news.empty() || letter.missing != interest.missing || nudged_.contains(node) || is_over ||
         is_closed_)
       co_return letter;
@@ -88,15 +112,15 @@ Task<FollowReply> ResultLogSet::answer(Address node, Interest interest) {
 }
 
 // Starting at a random view, so that none can starve another.
-std::vector<ResultDelta> ResultLogSet::news_for(std::span<const Seen> views) const {
+std::vector<ResultDelta> ResultLogSet::news_for(const Listing& listing) const {
+  const std::vector<Listing::Entry>& views = listing.entries;
   std::vector<std::tuple<const Seen*, const ResultLog*, ResultDelta>> candidates;
   const size_t first = context_.runtime.random();
   size_t bytes = 0;
   for (size_t i = 0; i < views.size() && bytes < kFinalsBytes; ++i) {
-    const Seen& seen = views[(first % views.size() + i) % views.size()];
-    const auto outlet = outlets_.find(seen.view);
-    if (outlet == outlets_.end()) continue;
-    const ResultLog& result_log = outlet->second->result_log;
+    const auto& [seen, outlet] = views[(first % views.size() + i) % views.size()];
+    const ResultLog& result_log = outlet->result_log;
+    if (!result_log.may_have_news_for(seen)) continue;
     ResultDelta news = result_log.finals_for(seen, kFinalsBytes / 16);
     bytes += news.bytes();
     candidates.emplace_back(&seen, &result_log, std::move(news));
@@ -134,6 +158,7 @@ Task<> ResultLogSet::tend() {
       if (!outlet->audiences.empty()) bytes += outlet->result_log.memory_bytes();
     }
     std::erase_if(outlets_, [](const auto& outlet) { return outlet.second->audiences.empty(); });
+    std::erase_if(listings_, [&](const auto& listing) { return listing.second->until < now; });
     if (keep_in_bounds(bytes) || lapsed > 0) on_demand_();
   } while (!outlets_.empty());
 }

@@ -59,7 +59,21 @@ class ResultLogSet {
   void close();
 
  private:
-  std::vector<ResultDelta> news_for(std::span<const Seen> views) const;
+  // The views that a node follows, and how far it has come in each.
+  struct Listing {
+    struct Entry {
+      Seen seen;
+      SharedOutlet outlet;
+    };
+
+    uint64_t id;
+    Instant until;
+    std::vector<Entry> entries;  // By view.
+  };
+
+  // Null if the request amends one that is not here.
+  std::shared_ptr<const Listing> note(const Address& node, const Interest& interest);
+  std::vector<ResultDelta> news_for(const Listing& listing) const;
   Task<> tend();
   bool keep_in_bounds(size_t bytes);
 
@@ -67,6 +81,7 @@ class ResultLogSet {
   std::function<void()> on_demand_;
   std::map<ViewId, SharedOutlet> outlets_;
   std::vector<partition::PartitionId> missing_;
+  std::map<Address, std::shared_ptr<Listing>> listings_;
   std::set<Address> nudged_;
   bool is_closed_ = false;
   Signal news_;

@@ -138,18 +138,30 @@ void ShardCombiner::follow_demand() {
     changed_.insert(id);
   }
   demand_.notify();
-  for (const Source& source : sources_) {
+  for (Source& source : sources_) {
+    source.listing_due_at = context_.runtime.now();
     if (!source.asked.empty()) context_.rpc.send(source.asked, Nudge{source.role});
   }
 }
 
-Follow ShardCombiner::request_to(size_t source) const {
-  Follow request{sources_[source].role, {.missing = sources_[source].missing}};
-  for (const auto& [id, parts] : parts_) {
+Follow ShardCombiner::request_to(size_t index) {
+  Source& source = sources_[index];
+  const Instant now = context_.runtime.now();
+  // So a request that has to be repeated lists all.
+  std::optional<std::vector<ViewId>> views = std::exchange(source.to_amend, {});
+  const bool amends = views && now < source.listing_due_at;
+  if (!amends) {
+    const auto all = std::views::keys(parts_);
+    views.emplace(all.begin(), all.end());
+    source.listing = context_.runtime.random();
+    source.listing_due_at = now + kListedEvery;
+  }
+  Follow request{source.role, {.missing = source.missing, .listing = source.listing, .amends = amends}};
+  for (const ViewId id : *views) {
     const auto outlet = log_set_.outlets().find(id);
     if (outlet == log_set_.outlets().end()) continue;
-    Seen& seen = request.interest.views.emplace_back(
-        parts.copies[source].seen(id, outlet->second->wants_revisions(), outlet->second->wants_changes()));
+    Seen& seen = request.interest.views.emplace_back(parts_.at(id).copies[index].seen(
+        id, outlet->second->wants_revisions(), outlet->second->wants_changes()));
     seen.subscribers = outlet->second->subscribers();
   }
   return request;
@@ -171,10 +183,12 @@ Task<> ShardCombiner::follow(size_t index) {
       if (letter) {
         heard_at = runtime.now();
         source.missing = std::move(letter->missing);
+        if (letter->has_listing) source.to_amend.emplace();
         for (ResultDelta& news : letter->news) {
           const auto parts = parts_.find(news.view);
           if (parts == parts_.end()) continue;
           changed_.insert(news.view);
+          if (source.to_amend) source.to_amend->push_back(news.view);
           parts->second.has_new_revisions |= !news.provisional.empty();
           parts->second.copies[index].apply(std::move(news), runtime.now());
         }
@@ -185,8 +199,10 @@ Task<> ShardCombiner::follow(size_t index) {
       note_missing();
       if (letter) continue;
     } catch (const Error& error) {
-      note_if_unexpected(context_.runtime.metrics(), error, {sqlstate::kUndefinedTable});
-      source.asked.clear();  // The table has been dropped.
+      // The table has been dropped, or the merger has heard of more shards than the sources are chosen for.
+      note_if_unexpected(context_.runtime.metrics(), error, {sqlstate::kUndefinedTable, kClockMoved});
+      source.asked.clear();
+      wake();
     }
     co_await sleep(runtime, jittered(runtime, 50ms));
   }

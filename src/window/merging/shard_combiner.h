@@ -27,6 +27,11 @@ class ShardCombiner {
     Role role;
     std::vector<partition::PartitionId> missing;
     Address asked;  // While a request waits there.
+    // The last list of all views that it was sent. While it is known to have that, requests list only the
+    // views that it has had news of.
+    uint64_t listing = 0;
+    Instant listing_due_at;
+    std::optional<std::vector<ViewId>> to_amend;
   };
 
   // One view, as each source has it.
@@ -43,7 +48,7 @@ class ShardCombiner {
   void choose_sources();
   void follow_demand();
   Task<> follow(size_t source);
-  Follow request_to(size_t source) const;
+  Follow request_to(size_t index);
   void note_missing();
   Task<> join_changed();
   Task<> decode_alone(SharedView view, ResultDelta news);

@@ -133,6 +133,7 @@ void ChangeSweep::turn_to(TimeRange first) {
 
 bool ChangeSweep::step(std::vector<Changed>& changed, ResultCpuBudget& budget) {
   const std::vector<SharedBinding>& views = request_.views;
+  const BlockMemo::Use use(request_.memo.get());
   for (size_t cells = 0; cells < kStepCells;) {
     const std::optional<TimeRange> window = first_with_records(deltas_, windows(), request_.ends);
     if (!window) return false;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "window/panes/assembler.h"
+#include "window/panes/block_memo.h"
 #include "window/panes/subset.h"
 
 namespace millrace::window {
@@ -19,6 +20,7 @@ class ChangeSweep {
     Timestamp whole_through;
     std::vector<SharedBinding> views;    // With the same window and keys.
     std::shared_ptr<Siblings> siblings;  // Null if each group of the set makes a row of its own.
+    std::shared_ptr<BlockMemo> memo;     // For sweeps of the same panes to share. It may be null.
   };
 
   struct Changed {

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "expr/columns.h"
+#include "window/panes/block_memo.h"
 
 namespace millrace::window {
 namespace {
@@ -24,28 +25,40 @@ RowSpan in_reach_of(const Block& block, RowSpan groups) {
   return {std::ranges::lower_bound(groups, block.least), std::ranges::upper_bound(groups, block.greatest)};
 }
 
+BlockMemo::Shown read_shown(const PackedCells& packed, const Block& block, RowSpan hidden) {
+  BlockMemo::Shown shown;
+  Rows& groups = shown.groups;
+  packed.read_groups(block, groups);
+  shown.is_sorted = std::ranges::is_sorted(groups);
+  if (hidden.empty()) return shown;
+  Rows& cells = shown.cells.emplace();
+  for (uint32_t cell = 0, next = 0; cell < groups.size(); ++cell) {
+    while (shown.is_sorted && next + 1 < hidden.size() && hidden[next] < groups[cell]) ++next;
+    if (shown.is_sorted ? hidden[next] == groups[cell] : std::ranges::binary_search(hidden, groups[cell]))
+      continue;
+    groups[cells.size()] = groups[cell];
+    cells.push_back(cell);
+  }
+  groups.resize(cells.size());
+  return shown;
+}
+
+// Later versions of a pane only hide more, so those that hide equally many cells of a block hide the same.
+std::shared_ptr<const BlockMemo::Shown> shown_in(const Pane& pane, const Block& block) {
+  const RowSpan hidden = in_reach_of(block, pane.hidden);
+  return BlockMemo::of(block, hidden.size(), [&] { return read_shown(*pane.packed, block, hidden); });
+}
+
+std::shared_ptr<const Accumulator> state_in(const Pane& pane, const Block& block, uint32_t state) {
+  return BlockMemo::of(block, state, [&] { return pane.packed->read_state(block, state); });
+}
+
 // Calls `visit(block, groups, cells)` with the groups of each block that are not hidden, and their cells.
 template <class Visit>
 void for_each_shown(const Pane& pane, Visit visit) {
-  Rows groups;
-  Rows cells;
   for (const Block& block : pane.packed->blocks()) {
-    pane.packed->read_groups(block, groups);
-    const RowSpan hidden = in_reach_of(block, pane.hidden);
-    if (hidden.empty()) {
-      visit(block, groups, expr::Selection());
-      continue;
-    }
-    cells.clear();
-    const bool is_sorted = std::ranges::is_sorted(groups);
-    for (uint32_t cell = 0, next = 0; cell < groups.size(); ++cell) {
-      while (is_sorted && next + 1 < hidden.size() && hidden[next] < groups[cell]) ++next;
-      if (is_sorted ? hidden[next] == groups[cell] : std::ranges::binary_search(hidden, groups[cell]))
-        continue;
-      groups[cells.size()] = groups[cell];
-      cells.push_back(cell);
-    }
-    if (!cells.empty()) visit(block, RowSpan(groups).first(cells.size()), expr::Selection(cells));
+    const auto shown = shown_in(pane, block);
+    if (!shown->groups.empty()) visit(block, shown->groups, expr::Selection(shown->cells));
   }
 }
 
@@ -71,7 +84,7 @@ void Pane::for_each_group(const std::function<void(RowSpan groups)>& visit) cons
 void Pane::for_each_cell(uint32_t state, const CellVisitor& visit) const {
   if (packed) {
     for_each_shown(*this, [&](const Block& block, RowSpan groups, expr::Selection cells) {
-      visit(groups, packed->read_state(block, state), cells);
+      visit(groups, *state_in(*this, block, state), cells);
     });
   } else if (!loose.groups.empty()) {
     visit(loose.groups, (*loose.states)[state], loose.cells());
@@ -139,13 +152,13 @@ Rows CellPicker::find(RowSpan groups, bool is_sorted) {
 }
 
 void CellPicker::for_each_block(const Pane& pane, const BlockVisitor& visit) {
-  for (Rows groups; const Block& block : pane.packed->blocks()) {
+  for (const Block& block : pane.packed->blocks()) {
     if (in_reach_of(block, groups_).empty()) continue;
-    pane.packed->read_groups(block, groups);
-    Rows cells = find(groups, std::ranges::is_sorted(groups));
-    std::erase_if(cells,
-                  [&](uint32_t cell) { return std::ranges::binary_search(pane.hidden, groups[cell]); });
-    if (!cells.empty()) visit(block, cells, expr::gather(groups, cells));
+    const auto shown = shown_in(pane, block);
+    const Rows places = find(shown->groups, shown->is_sorted);
+    if (places.empty()) continue;
+    visit(block, shown->cells ? expr::gather(*shown->cells, places) : places,
+          expr::gather(shown->groups, places));
   }
 }
 
@@ -166,8 +179,10 @@ Pane CellPicker::cut(const Pane& pane) {
     *states = pane.packed->blank();
     for_each_block(pane, [&](const Block& block, RowSpan cells, RowSpan groups) {
       found.insert(found.end(), groups.begin(), groups.end());
-      for (const uint32_t state : states_)
-        append((*states)[state], pane.packed->read_state(block, state, cells));
+      for (const uint32_t state : states_) {
+        append((*states)[state], BlockMemo::is_in_use() ? state_in(pane, block, state)->take(cells)
+                                                        : pane.packed->read_state(block, state, cells));
+      }
     });
     return part;
   }

@@ -163,6 +163,12 @@ void ResultLog::add_changes_for(const Seen& seen, ResultDelta& news, size_t byte
   news.changes_stamp = last_changes_stamp_;
 }
 
+bool ResultLog::may_have_news_for(const Seen& seen) const {
+  return last_loss_ != seen.last_loss || through_ > seen.through || restated_ > seen.restated ||
+         is_suspended_ != seen.is_suspended || seen.provisional.value_or(last_stamp_) != last_stamp_ ||
+         (seen.wants_changes && seen.changes != last_changes_stamp_ && !changes_.empty());
+}
+
 ResultDelta ResultLog::finals_for(const Seen& seen, size_t bytes_max) const {
   ResultDelta news{seen.view, last_loss_ > seen.last_loss ? from_ : std::max(from_, seen.through), through_,
                    restated_, last_loss_};

@@ -124,6 +124,8 @@ class ResultLog {
     return seen.changes != 0 && (seen.changes < first_stamp_ || seen.changes > last_changes_stamp_);
   }
   Seen seen(ViewId view, bool wants_provisional, bool wants_changes) const;
+  // If not, the next two would give nothing new.
+  bool may_have_news_for(const Seen& seen) const;
   // The finals that a copy lacks, as far as `bytes_max` goes but at least one, and likewise the changes.
   ResultDelta finals_for(const Seen& seen, size_t bytes_max) const;
   // Adds the provisional windows that it lacks, if those were all its finals.

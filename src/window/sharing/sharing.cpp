@@ -120,7 +120,9 @@ void place(std::span<const SharedView> views, std::vector<Sharers>& sets) {
 }
 
 void share_alike(Sharers views, std::vector<Sharers>& all) {
-  for (Sharers& some : by_length(std::move(views))) {
+  // Without keys, a class has one cell in a pane, so there is no memory to save.
+  const bool is_tiny = views[0]->plan.keys.empty() && std::ranges::all_of(views[0]->plan.states, is_light);
+  for (Sharers& some : is_tiny ? std::vector<Sharers>{std::move(views)} : by_length(std::move(views))) {
     std::ranges::sort(some, {}, &View::id);
     std::vector<Sharers> groups;
     for (const Sharers& kind : by_operands(some)) place(kind, groups);

@@ -17,7 +17,8 @@ SharedView compiled(const ModelView& model, uint32_t id) {
 
 ModelView of_district(int district, Duration size) {
   return {.window = {size, 10s},
-          .terms = {{expr::call("=", {col("district"), expr::number(std::to_string(district))})}}};
+          .terms = {{expr::call("=", {col("district"), expr::number(std::to_string(district))})}},
+          .keys = {"tariff", "district"}};
 }
 
 class Planning : public testing::Test {
