@@ -149,7 +149,11 @@ Follow ShardCombiner::request_to(size_t index) {
   const Instant now = context_.runtime.now();
   // So a request that has to be repeated lists all.
   std::optional<std::vector<ViewId>> views = std::exchange(source.to_amend, {});
-  const bool amends = views && now < source.listing_due_at;
+  // Only a whole list can leave a view out, whose news would otherwise be sent again and again.
+  const auto is_followed = [this](ViewId id) {
+    return parts_.contains(id) && log_set_.outlets().contains(id);
+  };
+  const bool amends = views && now < source.listing_due_at && std::ranges::all_of(*views, is_followed);
   if (!amends) {
     const auto all = std::views::keys(parts_);
     views.emplace(all.begin(), all.end());
@@ -185,10 +189,10 @@ Task<> ShardCombiner::follow(size_t index) {
         source.missing = std::move(letter->missing);
         if (letter->has_listing) source.to_amend.emplace();
         for (ResultDelta& news : letter->news) {
+          if (source.to_amend) source.to_amend->push_back(news.view);
           const auto parts = parts_.find(news.view);
           if (parts == parts_.end()) continue;
           changed_.insert(news.view);
-          if (source.to_amend) source.to_amend->push_back(news.view);
           parts->second.has_new_revisions |= !news.provisional.empty();
           parts->second.copies[index].apply(std::move(news), runtime.now());
         }
