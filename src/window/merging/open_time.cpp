@@ -48,6 +48,11 @@ uint32_t OpenTime::restated() const {
   return least;
 }
 
+bool OpenTime::has_one_version() const {
+  return std::ranges::all_of(slices_,
+                             [this](const Part& slice) { return slice.source.version == current_.source.version; });
+}
+
 OpenStatus OpenTime::status() const {
   OpenStatus status{{current_.range, is_empty(current_.range) ? Cut() : current_.source.cut}};
   if (current_.range.end > kBeginningOfTime)

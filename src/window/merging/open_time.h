@@ -58,6 +58,8 @@ class OpenTime {
 
   Timestamp end() const { return slices_.empty() ? current_.range.end : slices_.back().range.end; }
   bool has_slices() const { return !slices_.empty(); }
+  // Whether the slices have the same corrections as the panes before them.
+  bool has_one_version() const;
   bool has_tail() const { return tail_.has_value(); }
   bool has_panes() const { return end() > current_.range.begin || has_tail(); }
   // The least restatement that the slices and the tail have.

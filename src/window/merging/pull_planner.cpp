@@ -13,10 +13,6 @@ constexpr Duration kLookBack = 20s;
 constexpr Duration kLeapMin = 10min;
 // Further behind than this, it gives all its time to finals.
 constexpr Duration kLagMax = 1min;
-// A set is updated after this long anyway, well before the change logs forget what it lacks. While the
-// watermark moves, a seal comes sooner.
-constexpr Duration kUpdateGap = 12s;
-constexpr Duration kUpdateStep = 4s;
 // Large sets spend at most a quarter of the time on revisions.
 constexpr int kRestPerLargeRound = 3;
 // A round costs much the same however little has changed, so the more sets there are, the more restatements
@@ -145,7 +141,7 @@ Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
   progress.started_at = moment.now;
   // So a successor adds no tails to the leaders' work before its first slice tells how busy they are.
   if (const TimeRange range = sealed.state.range; moment.read_mark != kBeginningOfTime && !is_empty(range))
-    note_records(sealed.panes, range.end - range.begin, moment.now);
+    note_records(sealed.panes, range);
   return start(progress, std::move(sealed), marks.seal());
 }
 
@@ -388,12 +384,13 @@ Pull::Set& PullPlanner::add_update(Progress& progress, Timestamp seal, const Mom
                                    Pull& pull) const {
   if (progress.changes.restated != moment.clock.marks.restatements_done()) {
     // A busy table's next seal or revision comes soon enough, unless subscribers wait for changed rows.
-    const bool can_wait = moment.now < busy_until_ && !progress.demand.wants_changes;
+    const bool can_wait = expects_busy_slice(progress, moment) && !progress.demand.wants_changes;
     progress.restates_from =
         moment.now +
         (can_wait ? kUpdateGap : std::min(kRestatingRestPerSet * std::ssize(sets_), kRestatingRestMax));
   }
   progress.updating = {next_round(), moment.now};
+  progress.refresh_at = moment.cadence.after(moment.now, kUpdateGap, kUpdateStep);
   progress.sealing_through.reset();
   pull.terms.level.sealed_through = std::max(pull.terms.level.sealed_through, seal);
   Pull::Set& asked = pull.sets.emplace_back(progress.empty_request());
@@ -409,10 +406,6 @@ void PullPlanner::start_round(Round::Kind kind, Lane lane, Pull pull, const Mome
   last_round_ = next_round();
   pull.terms.is_apart = is_slow(pull.sets[0].set->id);
   pull.terms.together |= moment.now < together_until_;
-  for (const Pull::Set& asked : pull.sets) {
-    if (kind != Round::Kind::kSlice)
-      sets_.at(asked.set->id).refresh_at = moment.cadence.after(moment.now, kUpdateGap, kUpdateStep);
-  }
   lane_of(effects.rounds.emplace_back(last_round_, kind, lane, moment.now, std::move(pull),
                                       last_erasure(moment.clock.marks)))
       .is_busy = true;
@@ -450,7 +443,7 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
     } else if (progress.updating.end(round.id)) {
       edit = absorb_seal(progress, round, asked, *found, *pulled, moment);
     } else if (progress.reading.end(round.id)) {
-      note_records(found->panes, kReadStep, moment.now);
+      note_records(found->panes, asked.open->slice);
       edit = absorb_slice(progress, round, asked.open->slice, *found, *pulled, moment);
     }
     if (edit) edits.push_back(std::move(*edit));
@@ -501,6 +494,7 @@ Edit PullPlanner::absorb_update(Progress& progress, const Round& round, const Pu
   const OpenVersion version = is_understood ? OpenVersion::of(found.open) : OpenVersion();
   const TimeRange replaced = progress.open.bring_up(set, seal, through, {pulled.cut, version});
   progress.sealed_through = seal;
+  progress.updated_at = round.started;
 
   // The partitions may have heard of a cutoff that this node has not, or the other way round.
   const Timestamp cutoff = std::max(pulled.cutoff, moment.clock.marks.cutoff);

@@ -131,6 +131,7 @@ class PullPlanner {
     Instant started;
     Pull pull;
     uint32_t last_erasure = 0;  // Its answer lacks what that took.
+    bool is_local = false;      // It only allows revisions, so no leader need be asked.
   };
 
   struct Effects {
@@ -209,6 +210,10 @@ class PullPlanner {
  private:
   // A refresh that takes longer is not repeated at once.
   static constexpr Duration kLongRefresh = 1s;
+  // A set is updated after this long anyway, well before the change logs forget what it lacks. While the
+  // watermark moves, a seal comes sooner.
+  static constexpr Duration kUpdateGap = 12s;
+  static constexpr Duration kUpdateStep = 4s;
 
   struct LaneState {
     bool is_busy = false;
@@ -281,6 +286,7 @@ class PullPlanner {
     bool lacks_rejoin = false;          // Likewise.
     Stretches stretches{*set};
     Awaited updating;
+    Instant updated_at;                        // When the last that it took in began.
     std::optional<Timestamp> sealing_through;  // If that is a seal round.
     Timestamp seal_target;                     // As far as the watermark would have let it go.
 
@@ -313,6 +319,7 @@ class PullPlanner {
     Instant at = Instant::max();
     bool revises = false;
     bool has_tail = false;
+    bool is_probe = false;  // It is only to find out which partitions are missing.
   };
 
   void ask(ReaderRounds& rounds, RoundId after);
@@ -340,18 +347,21 @@ class PullPlanner {
 
   // These are in pull_planner_open.cpp.
   void start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
-  void note_records(std::span<const PackedPane> panes, Duration span, Instant now);
+  void note_records(std::span<const PackedPane> panes, TimeRange time);
+  bool expects_busy_slice(const Progress& progress, const Moment& moment) const;
   std::optional<Edit> absorb_slice(Progress& progress, const Round& round, TimeRange slice, PanesFound& found,
                                    const Pulled& pulled, const Moment& moment) const;
   static void note_unknown_changes(Progress& progress, Instant now);
   Refresh next_refresh(const Progress& progress, Lane lane, const Moment& moment) const;
   Refresh next_revision(const Progress& progress, const Moment& moment) const;
+  bool needs_update(const Progress& progress, Refresh next, const Moment& moment) const;
   void start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   std::optional<Edit> absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
                                      PanesFound& found, const Pulled& pulled, const Moment& moment);
 
   void note_whole_tail(Progress& progress, const Round& round, uint64_t records, const Moment& moment);
   Timestamp read_mark(const Moment& moment) const { return std::max(moment.read_mark, raised_mark_); }
+  bool is_busy() const { return busy_through_ > kBeginningOfTime && busy_through_ + kReadStep >= sliced_through_; }
   bool is_missing_some() const { return !missing_.empty() || unavailable_since_; }
   RoundId next_round() const { return RoundId{std::to_underlying(last_round_) + 1}; }
 
@@ -365,7 +375,9 @@ class PullPlanner {
   Instant revises_from_;
   Instant together_until_;
   Timestamp raised_mark_ = kBeginningOfTime;  // See note_whole_tail().
-  Instant busy_until_;                        // A slice has lately had many records.
+  Timestamp sliced_through_ = kBeginningOfTime;
+  Timestamp busy_through_ = kBeginningOfTime;  // The end of the last slice that had many records.
+  Instant slow_tails_until_;                   // A tail has lately taken long.
   uint32_t to_purge_ = 0;
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.

@@ -10,9 +10,12 @@ namespace {
 constexpr Duration kLiveSliceMax = 30s;
 constexpr Duration kSliceRestMin = 5s;
 constexpr Duration kSliceRestMax = 1min;
-// A revision waits for the next slice only while that is this likely to come, and to leave little out.
+// A revision waits for the next slice only while that is on its way, or this likely to come.
 constexpr Duration kSliceGapMax = kReadStep + 3s;
-constexpr Duration kLeftOutMax = 3 * kReadStep;
+// Shards share a tail only while they keep in step, so a slow leader would read it again for each.
+constexpr Duration kSlowTail = 2s;
+constexpr Duration kSlowTailsFor = 30s;
+constexpr int kRestPerSlowTail = 3;
 // The shards' clocks, and the ways of their pulls, differ by less than this.
 constexpr Duration kSkew = 250ms;
 // While erasures keep coming, revisions follow them this far apart, unless they are due sooner anyway.
@@ -66,11 +69,19 @@ void PullPlanner::start_slice(Lane lane, std::span<Progress* const> sets, const 
   start_round(Round::Kind::kSlice, lane, std::move(pull), moment, effects);
 }
 
-// `panes` cover `span`.
-void PullPlanner::note_records(std::span<const PackedPane> panes, Duration span, Instant now) {
-  const double slices = std::max(1.0 * span / kReadStep, 1.0);
+void PullPlanner::note_records(std::span<const PackedPane> panes, TimeRange time) {
+  const double slices = std::max(1.0 * (time.end - time.begin) / kReadStep, 1.0);
+  sliced_through_ = std::max(sliced_through_, time.end);
   if (static_cast<double>(records_in(panes)) >= slices * static_cast<double>(tuning_.busy_slice_records))
-    busy_until_ = now + kSliceGapMax;
+    busy_through_ = std::max(busy_through_, time.end);
+}
+
+// However far the slices lag. A tail would then be long, and hold them up even more.
+bool PullPlanner::expects_busy_slice(const Progress& progress, const Moment& moment) const {
+  const bool is_due = progress.open.end() < read_mark(moment) && read_mark(moment) > moment.clock.marks.seal() &&
+                      moment.now >= progress.slices_from;
+  return is_busy() && (progress.reading || is_due ||
+                       moment.now < progress.slice_at.value_or(progress.started_at) + kSliceGapMax);
 }
 
 std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& round, TimeRange slice,
@@ -113,9 +124,8 @@ PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const 
     next.at = std::max({progress.demand.revise_at, progress.revises_from, revises_from_});
 
   const Instant last = progress.slice_at.value_or(progress.started_at);
-  const bool has_busy_slices = last < busy_until_ && (progress.reading || moment.now < last + kSliceGapMax) &&
-                               moment.clock.event_time <= progress.open.end() + kLeftOutMax;
-  if (has_busy_slices && progress.demand.revise_every >= kReadStep) {
+  if (expects_busy_slice(progress, moment) &&
+      (progress.demand.revise_every >= kReadStep || moment.now < slow_tails_until_)) {
     next.has_tail = false;
     // Its copy may lack records that the last merger has shown.
     if (!progress.slice_at) return {std::max(last + kSliceGapMax, moment.now + kSkew)};
@@ -152,14 +162,12 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
     return {probe_at, revises, revises};
   }
 
-  Refresh next{unavailable_since_ ? std::max(probe_at, *unavailable_since_ + kElectionTime) : Instant::max()};
+  Refresh next{.is_probe = true};
+  if (unavailable_since_) next.at = std::max(probe_at, *unavailable_since_ + kElectionTime);
   const auto consider = [&next](Refresh other) { next = other.at < next.at ? other : next; };
   const Awaited& other = progress.is_sealing() ? progress.updating : progress.reading;
-  if (other) {
-    consider({std::max(probe_at, other.since + kStuckAfter)});
-  } else if (progress.sealed_through != kBeginningOfTime) {
-    consider({progress.refresh_at});
-  }
+  if (other) consider({.at = std::max(probe_at, other.since + kStuckAfter), .is_probe = true});
+  if (!progress.updating && progress.sealed_through != kBeginningOfTime) consider({progress.refresh_at});
   if (progress.is_sealing() || !can_have_tail) return next;
 
   const Refresh revision = next_revision(progress, moment);
@@ -173,12 +181,25 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
   return Cadence::has_come(revision.at, moment.now) || revision.at <= next.at ? revision : next;
 }
 
+// A busy table's revision has the deltas of the last seal. Any others would cost each leader a scan for all
+// the sets, which the shards share only if they ask together.
+bool PullPlanner::needs_update(const Progress& progress, Refresh next, const Moment& moment) const {
+  if (!is_busy() || (next.has_tail && progress.refreshes.is_wanted)) return true;
+  if (!missing_.empty()) return false;
+  const uint32_t erasure = last_erasure(moment.clock.marks);
+  return !next.revises || next.has_tail || Cadence::has_come(progress.refresh_at, moment.now) ||
+         progress.last_erasure != erasure || progress.asked_erasure != erasure || !progress.open.has_one_version() ||
+         progress.updated_at + std::max(progress.demand.revise_every - kReadStep, Duration()) + kSliceGapMax < moment.now;
+}
+
 void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment,
                                 Effects& effects) {
   Pull pull = pull_for(Priority::kRevision, moment);
   // A leader that loses its majority soon steps down, so only then need all show that they have one.
   pull.terms.level.confirmed = is_missing_some();
   Instant due_at = Instant::min();
+  bool is_local = !is_missing_some();
+  const Progress* prober = nullptr;
   for (Progress* const one : sets) {
     Progress& progress = *one;
     const Refresh next = next_refresh(progress, lane, moment);
@@ -186,7 +207,14 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
       effects.wake_at = std::min(effects.wake_at, next.at);
       continue;
     }
-    const bool updates = !progress.updating && progress.sealed_through != kBeginningOfTime &&
+    if (next.is_probe) {
+      prober = &progress;
+      continue;
+    }
+    const bool is_needed = needs_update(progress, next, moment);
+    is_local &= !is_needed;
+    if (is_needed) progress.refresh_at = moment.cadence.after(moment.now, kUpdateGap, kUpdateStep);
+    const bool updates = is_needed && !progress.updating && progress.sealed_through != kBeginningOfTime &&
                          is_in_step(progress.changes, moment.clock.marks);
     Pull::Set& asked = updates ? add_update(progress, progress.sealed_through, moment, pull)
                                : pull.sets.emplace_back(progress.empty_request());
@@ -207,11 +235,13 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
     pull.terms.priority = Priority::kPane;
     if (updates && progress.owed.empty()) progress.confirmations.begin(next_round());
   }
+  if (pull.sets.empty() && prober != nullptr) pull.sets.push_back(prober->empty_request());
   if (pull.sets.empty()) return;
   // All shards then get the first snapshots since that moment, whenever each of them asks.
-  if (!pull.terms.level.confirmed)
+  if (!pull.terms.level.confirmed && due_at != Instant::min())
     pull.terms.age_max = std::min<Duration>(moment.now - due_at, kLivePaneMax) + kSkew;
   start_round(Round::Kind::kRefresh, lane, std::move(pull), moment, effects);
+  effects.rounds.back().is_local = is_local && prober == nullptr;
 }
 
 // A tail that keeps being corrected, and hardly grows, is read again for nothing. That happens when the feeds
@@ -219,7 +249,7 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
 void PullPlanner::note_whole_tail(Progress& progress, const Round& round, uint64_t records,
                                   const Moment& moment) {
   if (const Duration taken = moment.now - round.started; taken >= kLongRefresh)
-    progress.revises_from = moment.now + taken;
+    progress.revises_from = std::max(progress.revises_from, moment.now + taken);
   const auto [begin, before] = std::exchange(progress.whole_tail, {progress.open.end(), records});
   if (progress.whole_tails_left == 0 || begin != progress.open.end() || records == 0 ||
       records > before + before / 8 || moment.read_mark == kBeginningOfTime)
@@ -253,6 +283,10 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
 
   if (wanted) {
     const bool is_whole = wanted->after.empty();
+    if (const Duration taken = moment.now - round.started; taken >= kSlowTail && !is_missing_some()) {
+      slow_tails_until_ = moment.now + kSlowTailsFor;
+      if (!is_busy()) progress.revises_from = moment.now + kRestPerSlowTail * std::min(taken, kLivePaneMax);
+    }
     progress.is_large |= !is_whole && is_large(found.open.tail);
     if (is_whole) note_whole_tail(progress, round, records_in(found.open.tail), moment);
     std::ranges::copy_if(found.open.tail, std::back_inserter(edit.added),

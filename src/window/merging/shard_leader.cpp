@@ -24,6 +24,8 @@ constexpr size_t kShardGroupsMax = 4'000'000;
 // What a group takes while a window is assembled, beside its sums: if it gives a row, and if it seldom does.
 constexpr size_t kRowBytes = 88;
 constexpr size_t kTestedRowBytes = 16;
+// An idle table is polled for its first records, unless that costs the leaders this many sets each time.
+constexpr size_t kPolledSetsMax = 100;
 constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kConfirmationPause = 500ms;
 // Or the rounds of other readers would take the shards apart again.
@@ -315,6 +317,7 @@ Task<> ShardLeader::confirm_seals() {
 }
 
 Task<Result<Pulled>> ShardLeader::pull_for(const PullPlanner::Round& round) {
+  if (round.is_local) co_return Pulled{.sets = std::vector<PanesFound>(round.pull.sets.size())};
   const Future<Result<Pulled>> outcome(context_.runtime);
   const auto run_pull = [&]() -> Task<> {
     const bool is_refresh = round.kind == PullPlanner::Round::Kind::kRefresh;
@@ -370,7 +373,7 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
   if (pulled && pulled->missing.empty() && pulled->is_consistent) co_await settle_removals(round, pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
-  const bool is_idle =
+  const bool is_idle = !round.is_local && sets_.size() <= kPolledSetsMax &&
       std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty() && edit.deltas.empty(); });
   std::optional<Timestamp> through;
   std::vector<Task<>> tasks;

@@ -128,7 +128,8 @@ void ClusterTest::form(size_t count, uint64_t seed, partition::TableOptions opti
   client = &laptop.emplace<feed::Client>(*router);
   for (const Address& address : addresses) {
     const size_t bytes = memory_of.contains(nodes.size()) ? memory_of[nodes.size()] : memory_bytes;
-    nodes.push_back({&world->add_node(address, {.memory_bytes = bytes, .costs = costs})});
+    const std::optional own = costs_of.contains(nodes.size()) ? costs_of[nodes.size()] : costs;
+    nodes.push_back({&world->add_node(address, {.memory_bytes = bytes, .costs = own})});
     start(nodes.size() - 1);
   }
 }

@@ -83,6 +83,7 @@ class ClusterTest : public testing::Test {
   lsm::Tuning tuning;                  // Likewise.
   Tuning view_tuning;                  // Likewise.
   std::map<size_t, size_t> memory_of;  // Of those that have another size than the rest.
+  std::map<size_t, sim::Costs> costs_of;  // Likewise.
   std::optional<sim::World> world;
   std::unique_ptr<catalog::Service> catalog;
   partition::TablePtr table;

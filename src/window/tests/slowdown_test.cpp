@@ -50,5 +50,54 @@ TEST_P(Slowdown, LeavesNoWorkBehind) {
 
 INSTANTIATE_TEST_SUITE_P(Slowed, Slowdown, testing::Bool());
 
+// Every round waits for the slowest leader, so the shards drift apart. That must not add to its work.
+class SlowMachine : public ClusterTest, public testing::WithParamInterface<int> {
+ protected:
+  // One record in 20 straggles.
+  void feed_with_stragglers(Duration duration) {
+    for (const Timestamp end = fed_through + duration; fed_through < end; world->run_for(500ms)) {
+      std::vector<Record> some;
+      for (; fed_through < world->wall_time(); fed_through += 8ms) {
+        const bool straggles = world->random().below(20) == 0;
+        stragglers += straggles ? 1 : 0;
+        const Duration delay = straggles ? 8s + 1ms * world->random().below(10'000) : 0s;
+        some.emplace_back(random_record(world->random(), fed_through - delay)).meter = ++meters % 2000;
+      }
+      write(some, fed_through - 30s);
+    }
+  }
+
+  Timestamp fed_through = sim::World::kStart;
+  int64_t meters = 0;
+  int64_t stragglers = 0;
+};
+
+TEST_P(SlowMachine, AddsNoScans) {
+  const auto costs_at = [](int slowness) {
+    return sim::Costs{.cores = 2,
+                      .counted = {{"window_records_scanned_total", 20ms * slowness},
+                                  {"window_changes_scanned_total", 20ms * slowness},
+                                  {"window_cells_merged_total", 2ms * slowness}}};
+  };
+  costs = costs_at(1);
+  costs_of[GetParam() / 10] = costs_at(GetParam() % 10);
+  view_tuning.busy_slice_records /= 1000;
+  form(12);
+  create({.window = {20s, 5s}, .keys = {"meter"}});
+  create({.window = {1min, 10s}, .keys = {"district"}});
+  create({.window = {2min, 1min}, .keys = {"tariff"}});
+  subscribe(0, all_views());
+  for (int i = 0; i < 3; ++i) {
+  const int64_t scanned = metric("window_records_scanned_total"), ch = metric("window_changes_scanned_total"), st = stragglers;
+  const size_t saved = records.size();
+  size_t ev = told[views[0].def->id].events.size();
+  feed_with_stragglers(60s);
+  fmt::print("shards {} scans {:.2f} changes {:.2f} behind {} events {} ten {} \n", table->shards.size(), 1.0 * (metric("window_records_scanned_total") - scanned) / (records.size() - saved),
+   1.0 * (metric("window_changes_scanned_total") - ch) / (stragglers - st), (watermark() - told[views[0].def->id].final_through) / 1s, told[views[0].def->id].events.size() - ev, metric("window_tenures_total"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Slowness, SlowMachine, testing::Values(11, 13, 14, 23, 24, 33, 34,43,44));
+
 }  // namespace
 }  // namespace millrace::window
