@@ -250,6 +250,7 @@ class PullPlanner {
     // As sealable(). Every step asks, and the watermark has mostly not moved past an edge.
     Timestamp sealable_under(Timestamp watermark) const;
     bool is_sealing() const { return updating && sealing_through.has_value(); }
+    bool is_seal_due(Timestamp watermark) const { return sealable_under(watermark) > sealed_through; }
     bool is_refreshing_for_reader() const { return refreshing && refreshes.begun == refreshing.round; }
     // Asks for nothing yet.
     Pull::Set empty_request() const;

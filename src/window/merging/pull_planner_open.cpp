@@ -167,7 +167,8 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
   const auto consider = [&next](Refresh other) { next = other.at < next.at ? other : next; };
   const Awaited& other = progress.is_sealing() ? progress.updating : progress.reading;
   if (other) consider({.at = std::max(probe_at, other.since + kStuckAfter), .is_probe = true});
-  if (!progress.updating && progress.sealed_through != kBeginningOfTime) consider({progress.refresh_at});
+  if (!progress.updating && progress.sealed_through != kBeginningOfTime && !progress.is_seal_due(marks.seal()))
+    consider({progress.refresh_at});
   if (progress.is_sealing() || !can_have_tail) return next;
 
   const Refresh revision = next_revision(progress, moment);
@@ -187,9 +188,12 @@ bool PullPlanner::needs_update(const Progress& progress, Refresh next, const Mom
   if (!is_busy() || (next.has_tail && progress.refreshes.is_wanted)) return true;
   if (!missing_.empty()) return false;
   const uint32_t erasure = last_erasure(moment.clock.marks);
-  return !next.revises || next.has_tail || Cadence::has_come(progress.refresh_at, moment.now) ||
-         progress.last_erasure != erasure || progress.asked_erasure != erasure || !progress.open.has_one_version() ||
-         progress.updated_at + std::max(progress.demand.revise_every - kReadStep, Duration()) + kSliceGapMax < moment.now;
+  if (!next.revises || next.has_tail || progress.last_erasure != erasure || progress.asked_erasure != erasure)
+    return true;
+  if (progress.is_seal_due(moment.clock.marks.seal())) return false;
+  const Duration age_max = std::max(progress.demand.revise_every - kReadStep, Duration()) + kSliceGapMax;
+  return Cadence::has_come(progress.refresh_at, moment.now) || !progress.open.has_one_version() ||
+         moment.now > progress.updated_at + age_max;
 }
 
 void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment,

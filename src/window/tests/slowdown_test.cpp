@@ -80,24 +80,22 @@ TEST_P(SlowMachine, AddsNoScans) {
                                   {"window_cells_merged_total", 2ms * slowness}}};
   };
   costs = costs_at(1);
-  costs_of[GetParam() / 10] = costs_at(GetParam() % 10);
+  costs_of[1] = costs_at(GetParam());
   view_tuning.busy_slice_records /= 1000;
   form(12);
   create({.window = {20s, 5s}, .keys = {"meter"}});
   create({.window = {1min, 10s}, .keys = {"district"}});
   create({.window = {2min, 1min}, .keys = {"tariff"}});
   subscribe(0, all_views());
-  for (int i = 0; i < 3; ++i) {
-  const int64_t scanned = metric("window_records_scanned_total"), ch = metric("window_changes_scanned_total"), st = stragglers;
-  const size_t saved = records.size();
-  size_t ev = told[views[0].def->id].events.size();
-  feed_with_stragglers(60s);
-  fmt::print("shards {} scans {:.2f} changes {:.2f} behind {} events {} ten {} \n", table->shards.size(), 1.0 * (metric("window_records_scanned_total") - scanned) / (records.size() - saved),
-   1.0 * (metric("window_changes_scanned_total") - ch) / (stragglers - st), (watermark() - told[views[0].def->id].final_through) / 1s, told[views[0].def->id].events.size() - ev, metric("window_tenures_total"));
-  }
+  feed_with_stragglers(2min);
+  EXPECT_LT(metric("window_records_scanned_total"), std::ssize(records) * 11 / 10);
+  // Once for the set that seals every 5 s, and once for the others. A shard that lags has its own.
+  EXPECT_LT(metric("window_changes_scanned_total"), stragglers * (GetParam() == 1 ? 3 : 4));
+  EXPECT_LE(watermark() - told[views[0].def->id].final_through, GetParam() < 4 ? 10s : 45s);
 }
 
-INSTANTIATE_TEST_SUITE_P(Slowness, SlowMachine, testing::Values(11, 13, 14, 23, 24, 33, 34,43,44));
+// At a quarter of the speed, it has no time to spare.
+INSTANTIATE_TEST_SUITE_P(Slowness, SlowMachine, testing::Values(1, 3, 4));
 
 }  // namespace
 }  // namespace millrace::window
