@@ -50,6 +50,39 @@ TEST_P(Slowdown, LeavesNoWorkBehind) {
 
 INSTANTIATE_TEST_SUITE_P(Slowed, Slowdown, testing::Bool());
 
+// A quiet table's records are read for a tail, and again for their slice.
+class QuietTable : public ClusterTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  double scans_of_each_record_over(Duration duration) {
+    const auto scanned = [this] {
+      return metric("window_records_scanned_total") + metric("window_changes_scanned_total");
+    };
+    const int64_t before = scanned();
+    const size_t saved = records.size();
+    feed_for(duration);
+    return static_cast<double>(scanned() - before) / static_cast<double>(records.size() - saved);
+  }
+};
+
+TEST_P(QuietTable, HasEachRecordScannedAtMostThreeTimes) {
+  form(5, GetParam());
+  const TestView& view = create({.window = {20s, 1s * GetParam()}, .keys = {"district"}});
+  create({.window = {1min, 20s}, .keys = {"meter"}});
+  subscribe(0, all_views());
+  feed_for(20s);
+  EXPECT_LT(scans_of_each_record_over(1min), 3);
+
+  const size_t victim = std::max<size_t>(merger_of(view.def), 1);
+  nodes[victim].machine->kill();
+  feed_for(10s);
+  start(victim);
+  feed_for(20s);
+  EXPECT_LT(scans_of_each_record_over(1min), 3);
+  expect_finals(view);
+}
+
+INSTANTIATE_TEST_SUITE_P(Slides, QuietTable, testing::Values(1, 5, 10));
+
 // Every round waits for the slowest leader, so the shards drift apart. That must not add to its work.
 class SlowMachine : public ClusterTest, public testing::WithParamInterface<int> {
  protected:

@@ -1,0 +1,51 @@
+# Leaders without panes
+
+## The problem
+
+In 0.5.1 each leader kept the open panes of its partitions, and a merger showed receipts for the parts that it had. So a leader's memory was part of every result, and losing it was dear.
+
+- On 80 machines, 1,200 views at 12M records a second fell behind for good. Each record was scanned 11 times, and revisions took 27 of 61 cores.
+- On twelve nodes, a slowdown of 35 s doubled the cost for ever, from 1.5 cores to 3.0. Leaders spread, each read its open records again, and one receipt that was not honoured had all leaders send a set again.
+- Every correction or erasure had leaders read open records again, or mend their panes from two snapshots.
+
+## Options
+
+| option | why it was taken or left |
+|---|---|
+| Pace the scans better | It saved 9%, and the slowed cluster stayed at 2.8 cores |
+| Hand each partition's panes to its next leader | By the cost model, panes for each partition have a third more cells. A crash still loses them |
+| Read each stretch once, at its seal | Views took 39 s of processor in place of 138 s, and recovered in 10 s. But it gives no revisions, and puts 2.4 s of scanning on each final's path at that load |
+| Ask for the records between two log positions | A tree cannot tell them after a flush or a correction |
+| Read a slice ahead of the seal, and follow it by deltas from a change log, as sealed panes already were | Taken. See [how it works](../docs/internals/views.md#slices-deltas-and-tails) |
+
+The leaders' cache, receipts, mending and the mergers' aligning all went.
+
+## What we left out of the plan
+
+| the plan | what we did instead |
+|---|---|
+| The table's clock numbers cuts, and partitions pin a snapshot at each | A cut is just each partition's position. A leader answers from the oldest recent snapshot that will do, as it did for seals. That only spares work, so it needs no agreement |
+| The clock keeps the read mark | We built that, and took it out. Each merger works it out from the clock's reading, and a pull has the partition log it, like a fence |
+| One wider change log | There are two. Stragglers would have pushed out the rows that restatements need, and counting them would have made every shard's digest differ |
+| The read mark is the seal plus the lateness | A held watermark then left a tail that was read again and again: 179 and 293 records in tests that allow 30 and 10. The mark also follows the fastest feed |
+| Every revision has a tail | Records were scanned 1.9 times, against 1.0 without. So busy tables have none, and their revisions are a few seconds staler |
+
+## It still collapsed
+
+The first run on 80 machines scanned each record 1.0 to 1.3 times for 30 s, and then fell behind. The slowest leader of a round took 5 to 30 times the median, and we had made its work **rise** when it lagged:
+
+- A round that took 3 s was followed every second by a probe for missing partitions. Each probe carried deltas, and each shard sent its own. With the rounds of revisions and restatements, changes were scanned 4 to 14 times.
+- Once slices were 15 s behind, revisions went back to tails, which were then long.
+- The governor took one node's burst for a shortage, and subscribers recomputed the suspended views from the table.
+
+Now probes are empty, tails wait for slices, and a busy table's revision asks no leader. The simulation had shown none of this, since its machines were all equally fast. `SlowMachine` has one that is not.
+
+## What it costs
+
+| table | scans of each record, in `slowdown_test.cpp` |
+|---|--:|
+| Busy, also with one machine at a third of the speed | 0.9 to 1.0, and each straggler 2 more |
+| Quiet, revised every 10 s, 5 s and 1 s | 1.5, 2.0 and 2.6, and no more after a crash |
+
+Stragglers are logged twice. A merger that fails has its successor read up to 10 s again.
+An erasure still has every open window of a followed view assembled again, at most once in 7 s, though only changed ones are sent.
