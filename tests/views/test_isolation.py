@@ -136,9 +136,9 @@ def test_many_fairly_slow_views_stop_no_others_finals(make_cluster: MakeCluster)
     await_final(cluster[0], 30)
 
 
-@pytest.mark.parametrize("minutes, feeders", [(2, 150000), (15, 20000), (60, 5000)])
-def test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long(make_cluster: MakeCluster, minutes: int,
-                                                                     feeders: int) -> None:
+@pytest.mark.parametrize("minutes, feeders, set_count", [(2, 150000, 1), (5, 20000, 2), (60, 5000, 2)])
+def test_a_small_view_makes_no_large_one_keep_its_panes_much_longer(
+        make_cluster: MakeCluster, minutes: int, feeders: int, set_count: int) -> None:
     cluster = make_cluster(arguments=["--memory", "256MiB"])
     cluster.form()
     node = cluster[0]
@@ -149,20 +149,17 @@ def test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long(make_cluste
                      FROM HOP(t, ts, '10 seconds', '{size}') WHERE feeder <= {last} GROUP BY 1, 2""")
     sets = """SELECT count(*), count(DISTINCT pane_set) FROM millrace.views
               WHERE view_name LIKE '%feeders' AND pane_set NOT IN ('', 'none')"""
-    eventually(lambda: node.sql(sets) == [(2, 1)])
+    eventually(lambda: node.sql(sets) == [(2, set_count)])
     node.sql("CALL seal('t', to_timestamp(0))")
-    # A merger judges by the panes that it sees being sealed, so after an election it may need another.
-    for second in range(0, 120, 10):
-        elections = cluster.elections()
-        eventually(lambda: node.sql(f"{sets} AND final_through = to_timestamp({second})")[0][0] == 2)
+    # Views that share go on until their set holds all that it ever will.
+    for second in range(0, 150 if set_count == 1 else 20, 10):
         node.sql(f"INSERT INTO t SELECT g, to_timestamp({second}), g FROM generate_series(1, {feeders}) g")
         node.sql(f"CALL seal('t', to_timestamp({second + 10}))")
-        eventually(lambda: node.sql(sets) == [(2, 2)] or cluster.elections() > elections)
-        if node.sql(sets) == [(2, 2)]:
-            break
-    eventually(lambda: node.sql(sets) == [(2, 2)])
-    is_small = "SELECT memory_bytes < 100000 FROM millrace.views WHERE view_name = 'few_feeders'"
-    eventually(lambda: node.sql(is_small) == [(True,)])
+        eventually(lambda: node.sql(f"{sets} AND final_through = to_timestamp({second + 10})")[0][0] == 2)
+    assert node.sql(sets) == [(2, set_count)]
+    if set_count == 2:
+        is_small = "SELECT memory_bytes < 100000 FROM millrace.views WHERE view_name = 'few_feeders'"
+        eventually(lambda: node.sql(is_small) == [(True,)])
     assert node.sql("SELECT count(*) FROM all_feeders WHERE window_end = to_timestamp(10)") == [(feeders,)]
     assert not any(each.metric("millrace_window_pane_sets_suspended_total") for each in cluster.nodes)
 
