@@ -184,6 +184,7 @@ class LargePanes : public testing::TestWithParam<size_t> {
 
   Lines expected(TimeRange window) const {
     std::vector<PackedPane> all;
+    all.reserve(kStretches);
     for (size_t i = 0; i < kStretches; ++i) all.push_back(pane_of(*set_, records_[i], stretch(i))[0]);
     return totals(set_, all, window);
   }
@@ -217,6 +218,7 @@ TEST_P(LargePanes, LoseRecordsWithoutBeingCopiedOrAddedUpAgain) {
   Lines of_halves;
   for (const uint32_t shard : {0, 1}) {
     std::vector<PackedPane> half;
+    half.reserve(copy.size());
     for (const PackedPane& pane : copy) half.push_back(part_of(set_->def, pane, shard, 2));
     const Lines lines = totals(set_, half, window);
     of_halves.insert(of_halves.begin(), lines.begin(), lines.end() - (shard == 0 ? 0 : 1));
