@@ -16,7 +16,7 @@ constexpr Duration kBusyRoundsEvery = ChangeFollower::kWholePeriod / 4;
 constexpr Duration kBulkTime = 10min;
 constexpr Duration kBatchEndsAfter = 3s;
 constexpr Duration kBatchAwaitedMax = 7s;
-constexpr Duration kBulkCountsFor = 1min;
+constexpr Duration kBulkCountsFor = 15s;
 constexpr size_t kWindowsAheadMax = 256;
 // Runs of changed windows are read together within so many slides. Sender names fewer empty windows in more.
 constexpr int kSlidesPerRead = 8192;
