@@ -42,7 +42,7 @@ The rests were not measured by themselves.
 
 ## Savers
 
-Savers polled for their turn every half second. They now queue for turns of a second. `VACUUM` with 150 roll-ups went only from 8.6 to 9.7 s down to 7.5 to 7.9 s, so polling was not its main cost. It still grows with the roll-ups.
+Savers polled for their turn every half second. They now queue for turns of a second. `VACUUM` with 150 roll-ups went only from 8.6 to 9.7 s down to 7.5 to 7.9 s, so polling was not its main cost. Working on 64 roll-ups at once instead of 16 gave 5.4 to 6.5 s, and was not kept. It still grows with the roll-ups.
 
 ## What stands in the way
 
