@@ -73,24 +73,9 @@ class ObjectStore {
   }
   virtual Task<> remove_versions(std::string key) { return remove(std::move(key)); }
 
-  // For writers that must not overwrite what they have not seen. A tag follows an object's contents, and is
-  // empty if there is no object. put_if() writes only if the object still has `tag`, and gives the new one.
-  // Finding `contents` there already counts as writing them, so what fences must name its writer. MinIO
-  // ignores the tag if the object is gone, so replace it and do not remove it. Only buckets have these.
-  virtual Task<std::string> tag_of(std::string /*key*/) { refuse_conditions(); }
-  virtual Task<std::optional<std::string>> put_if(std::string /*key*/, Bytes /*contents*/,
-                                                  std::string /*tag*/) {
-    refuse_conditions();
-  }
-
   // Its own location, with current credentials if it can renew them. `failure` is what another process has
   // met there, if anything.
   virtual Task<Location> renewed(Location location, std::string /*failure*/) { co_return location; }
-
- private:
-  [[noreturn]] static void refuse_conditions() {
-    throw Error(sqlstate::kUnsupported, "only a bucket can be written on a condition");
-  }
 };
 
 // Touches nothing yet. Throws kStoreFailed for a location that this process cannot use.

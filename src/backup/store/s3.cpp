@@ -18,11 +18,7 @@ constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kRetryDelayMax = 4s;
 constexpr Duration kPatience = 30s;  // From the first failure of a request.
 constexpr int kTemporaryRedirect = 307;
-constexpr int kNotFound = 404;
-constexpr int kPreconditionFailed = 412;
-constexpr int kEmptyRange = 416;
 constexpr int kRedirectsMax = 5;
-constexpr size_t kErrorBytesMax = size_t{64} << 10;
 
 bool may_pass(const Result<HttpResponse>& response) {
   if (!response) return response.error().is(sqlstate::kUnavailable);
@@ -52,13 +48,6 @@ HttpRequest with_credentials(HttpRequest request, const Bucket& bucket) {
   if (!bucket.session_token.empty())
     request.headers.push_back("x-amz-security-token: " + bucket.session_token);
   return request;
-}
-
-std::string tag_in(const HttpResponse& response) {
-  const auto found = response.headers.find("etag");
-  if (found == response.headers.end() || found->second.empty())
-    throw Error(sqlstate::kStoreFailed, "the bucket has answered without an ETag");
-  return found->second;
 }
 
 std::string md5(std::string_view text) {
@@ -149,37 +138,6 @@ class S3Store final : public ObjectStore {
     }
   }
 
-  // The answer to a HEAD would not say whether it is the key or the bucket that is missing.
-  Task<std::string> tag_of(std::string key) override {
-    HttpRequest request{.url = url_of(key), .headers = {"Range: bytes=0-0"}};
-    Result<HttpResponse> response = co_await send_patiently(request, {});
-    if (response && response->status == kEmptyRange) {
-      request.headers.clear();
-      response = co_await send_patiently(request, {});
-    }
-    co_return body_of(request, response) ? tag_in(*response) : "";
-  }
-
-  Task<std::optional<std::string>> put_if(std::string key, Bytes contents, std::string tag) override {
-    const HttpRequest request{.method = "PUT",
-                              .url = url_of(key),
-                              .headers = {tag.empty() ? "If-None-Match: *" : "If-Match: " + tag},
-                              .body = contents};
-    const Result<HttpResponse> response = co_await send_patiently(request, {});
-    if (response && response->status == kNotFound &&
-        parse_s3_error(response->body.view()).code == "NoSuchKey")
-      co_return std::nullopt;
-    if (!response || response->status != kPreconditionFailed) {
-      body_of(request, response);
-      co_return tag_in(*response);
-    }
-    // What stands in its way may be an earlier try of its own, whose answer was lost.
-    const HttpRequest read{.url = request.url, .response_bytes_max = contents.size() + kErrorBytesMax};
-    const Result<HttpResponse> found = co_await send_patiently(read, {});
-    if (!found && !may_pass(found)) co_return std::nullopt;  // It is longer.
-    co_return body_of(read, found) == contents ? std::optional(tag_in(*found)) : std::nullopt;
-  }
-
   Task<Location> renewed(Location location, std::string failure) override {
     co_return co_await renew(std::get<Bucket>(location), tells_of_expiry(failure));
   }
@@ -228,18 +186,16 @@ class S3Store final : public ObjectStore {
   // Returns the response's body, or nothing if there is no such key. If `check` throws at a body, that
   // counts as a failure which may pass.
   Task<std::optional<Bytes>> send(HttpRequest request, Check check = {}) {
-    co_return body_of(request, co_await send_patiently(request, std::move(check)));
-  }
-
-  std::optional<Bytes> body_of(const HttpRequest& request, const Result<HttpResponse>& response) {
+    const Result<HttpResponse> response = co_await send_patiently(request, std::move(check));
     if (response && response->status / 100 == 2) {
       keeps_versions_ |=
           response->headers.contains("x-amz-version-id") || response->headers.contains("x-amz-delete-marker");
-      return response->body;
+      co_return response->body;
     }
     std::string why = response ? fmt::format("status {}", response->status) : response.error().message();
     if (const S3Error error = parse_s3_error(response ? response->body.view() : ""); !error.code.empty()) {
-      if ((error.code == "NoSuchKey" || error.code == "NoSuchVersion") && !request.body) return std::nullopt;
+      if ((error.code == "NoSuchKey" || error.code == "NoSuchVersion") && !request.body)
+        co_return std::nullopt;
       why = fmt::format("{} ({})", error.code, error.message);
     }
     const bool keeps_version = response && !may_pass(response) && request.url.contains("?versionId=");
