@@ -63,6 +63,12 @@ What stands in the way now:
 - Tiny row groups have four headers and a footer's entry for every few hundred bytes. A parser written by hand would be quicker than Thrift's, and was not tried.
 - A tiny file still goes to a worker, since a few bytes of Parquet can stand for any amount of work.
 - Half of an export of random text is zstd, which makes it 2.3 times smaller. Level -1 compresses that text at 617 MB/s against 306, but only by 1.2, and gains a tenth of the speed on prose. Level 1 stays, since a file is written once.
+- Negative levels with Huffman coding kept on were tried on single pages. Level -3 takes random text at 584 MB/s against 429, for the same size, and level -7 at 702. But floats grow by 30% and 56%, and prose by 5% and 17%. It would save at most a fifth of such an export, and needs a parameter that zstd calls experimental.
+
+## Conditional writes to S3
+
+A lake's writers will need writes that a deposed one cannot make. They were built with the renewal of credentials, and then taken out, since nothing used them: [patches/conditional-writes.patch](patches/conditional-writes.patch).
+MinIO ignores `If-Match` on a missing object, where Amazon refuses, so a lake must replace its files and never delete them.
 
 ## What the peers taught
 

@@ -7,5 +7,3 @@
   Asking the instance's metadata or STS directly was rejected. It would be one client for each way to get credentials, and would contact an address that nobody had named.
 - **Cost.** A partition whose copy is interrupted reads back what it had written. A restore fetches that partition again.
 - **Test.** test_credentials_that_expire_are_renewed.
-
-The client has also gained conditional writes, which nothing uses yet. MinIO of January 2025 ignores `If-Match` when the object is gone, where Amazon refuses. So a writer that is fenced by them must replace objects, and never remove one.

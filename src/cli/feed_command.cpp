@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "base/finalized.h"
+#include "base/layout.h"
 #include "catalog/replication/client.h"
 #include "catalog/replication/remote_table.h"
 #include "cli/client.h"
@@ -201,10 +201,6 @@ class Feeder {
     reading.read_again = input->read_again();
     const std::optional<uint64_t> size = reading.input_bytes = input->size();
     const uint64_t read_before = read_bytes_;
-    // This process keeps to the oldest layout, whatever the cluster's is.
-    reading.admit_parquet = [is_old = table_.cluster_layout() == kOldestLayout] {
-      if (is_old) refuse_until_finalized("Parquet");
-    };
     reading.may_be_cut = !reading.read_again;
     reading.may_gain_columns = endless;
     reading.make_spool_file = [] { return std::make_unique<TemporaryFile>(); };
@@ -273,6 +269,8 @@ class Feeder {
       const std::optional<Bytes> data = co_await offload(client_.runtime, Priority::kIntake, read_input);
       if (endless && stream.awaits_checksum()) awaited_checksum_ += client_.runtime.now() - began;
       if (data) {
+        // What is made of the input depends on it, and an upgrade may be finalized while a pipe runs.
+        activate_layout(std::min(table_.cluster_layout(), newest_layout()));
         read_bytes_ += data->size();
         if (endless) take_new_columns(stream);
         co_return *data;

@@ -56,6 +56,15 @@ def test_an_invalid_row_goes_by_its_key_if_that_parses(shared_cluster: Cluster) 
     assert node.sql("SELECT 1 FROM pairs_aside WHERE aside_cause NOT LIKE '%soon\"%'") == []
 
 
+def test_the_feed_command_keeps_an_invalid_rows_key_too(shared_cluster: Cluster) -> None:
+    node = shared_cluster[0]
+    node.sql("""CREATE TABLE fed (id int, ts timestamptz, kw int, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts')""")
+    shared_cluster.run("feed", "fed", "--on-error", "aside", input="id,ts,kw\n4711,soon,1\n9,soon,4711\n")
+    node.sql("""CALL erase('fed', '{"id": 4711}')""")
+    assert node.sql("SELECT id, aside_raw FROM fed_aside") == [(9, "9,soon,4711")]
+
+
 def test_an_invalid_row_that_gives_its_key_twice_goes_with_either(shared_cluster: Cluster) -> None:
     node = shared_cluster[0]
     node.sql("CREATE TABLE twice (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts')")

@@ -216,6 +216,32 @@ def test_invalid_rows_and_nested_fields(shared_cluster: Cluster) -> None:
     assert node.sql("SELECT * FROM tariffs") == [("day", 2, None)]
 
 
+def test_files_that_were_joined_are_refused(shared_cluster: Cluster) -> None:
+    """As by `cat *.parquet`. The last one's footer fits the first one's pages."""
+    meters = Meters(shared_cluster[0], view=False)
+    types = {"meter": "int64()", "ts": INSTANT, "note": "string()"}
+    for writer in "by_pyarrow", "by_duckdb", "by_polars":
+        first, second, empty = (peers(writer, types, rows) for rows in ([(1, NOON, "")], [(2, NOON, "")], []))
+        for data in (first + second, first + empty, first[:-20] + second,
+                     gzip.compress(first) + gzip.compress(second)):
+            assert "joined together" in str(post(meters.node, meters.table, data)), writer
+    assert meters.count() == 0
+    # In the file, this text is followed by the length of the next, which a page's header also begins with.
+    alike = [(number, NOON, "x" * 17 + "PAR1") for number in range(100)]
+    data = peers("by_pyarrow", dict(reversed(types.items())), [row[::-1] for row in alike],
+                 compression="none", use_dictionary=False, write_page_index=True)
+    assert post(meters.node, meters.table, data)["saved"] == len(alike)
+
+
+def test_an_erasure_finds_an_invalid_row_whose_text_is_cut(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    data = peers("by_pyarrow", {"note": "string()", "meter": "string()", "ts": INSTANT},
+                 [("x" * 9_000_000, meter, NOON) for meter in ("4711", "9")])
+    assert len(post(meters.node, meters.table, data, on_error="aside")["aside"]) == 2
+    meters.node.sql(f"""CALL erase('{meters.table}', '{{"meter": 4711}}')""")
+    assert meters.aside("left(aside_raw, 12)") == [('{"meter":"9"',)]
+
+
 def test_what_is_refused(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0])
     for statement, code in [

@@ -2,33 +2,78 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/time/time.h>
+#include <poll.h>
 #include <simdjson.h>
+#include <spawn.h>
+#include <sys/wait.h>
 
-#include <cstdio>
+#include <csignal>
 
 #include "backup/store/system_stores.h"
+#include "base/handle.h"
+#include "runtime/descriptor.h"
 
 namespace millrace::backup {
 namespace {
 
 constexpr size_t kOutputBytesMax = size_t{64} << 10;
 constexpr Duration kMargin = 5min;
+constexpr Duration kPatience = 1min;  // It may ask a person for a code.
+constexpr int kPollMillis = 10;
 
 [[noreturn]] void refuse(std::string_view why) {
   throw Error(sqlstate::kStoreFailed, "{} {}", kCredentialsCommand, why);
 }
 
-std::string output_of(const std::string& command) {
-  // NOLINTNEXTLINE(bugprone-command-processor): it is the user's own, from this process's environment.
-  FILE* const pipe = ::popen(command.c_str(), "re");
-  if (pipe == nullptr) refuse("cannot be run");
-  std::string output(kOutputBytesMax, '\0');
-  output.resize(std::fread(output.data(), 1, output.size(), pipe));
-  if (::pclose(pipe) != 0) refuse("has failed");
-  return output;
+// It stays in this process's group, so that it can use the terminal and an interrupt reaches it.
+pid_t start_shell(std::string command, const Descriptor& output) {
+  std::string shell = "/bin/sh";
+  std::string flag = "-c";
+  const std::array<char*, 4> arguments = {shell.data(), flag.data(), command.data(), nullptr};
+  posix_spawn_file_actions_t actions{};
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, output.number(), STDOUT_FILENO);
+  pid_t child = 0;
+  const int failure = ::posix_spawn(&child, shell.c_str(), &actions, nullptr, arguments.data(), environ);
+  ::posix_spawn_file_actions_destroy(&actions);
+  if (failure != 0) refuse("cannot be run");
+  return child;
 }
 
 }  // namespace
+
+std::string output_of(const std::string& command, Duration patience, const std::stop_token& stop) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) refuse("cannot be run");
+  const Descriptor from(ends[0]);
+  const Descriptor to(ends[1]);
+  pid_t child = start_shell(command, to);
+  const auto killing = on_release([&child] {
+    if (child != 0 && ::kill(child, SIGKILL) == 0) ::waitpid(child, nullptr, 0);
+  });
+
+  // The command's end counts, and not its pipe's, which an agent that it has started may keep open.
+  const auto deadline = std::chrono::steady_clock::now() + patience;
+  std::string output;
+  int status = 0;
+  while (true) {
+    if (child != 0 && ::waitpid(child, &status, WNOHANG) != 0) child = 0;
+    if (pollfd readable{.fd = from.number(), .events = POLLIN};
+        ::poll(&readable, 1, child == 0 ? 0 : kPollMillis) > 0) {
+      std::array<char, 4096> piece{};
+      output.append(piece.data(), std::max<ssize_t>(::read(from.number(), piece.data(), piece.size()), 0));
+    } else if (child == 0) {
+      break;
+    }
+    if (output.size() > kOutputBytesMax)
+      refuse(fmt::format("has printed over {} KiB", kOutputBytesMax >> 10));
+    if (stop.stop_requested()) refuse("was stopped");
+    if (child != 0 && std::chrono::steady_clock::now() > deadline)
+      refuse(fmt::format("has not ended in {} s", patience / 1s));
+  }
+  if (status != 0) refuse("has failed");
+  return output;
+}
 
 Credentials parse_credentials(std::string_view json) {
   simdjson::dom::parser parser;
@@ -65,8 +110,8 @@ Task<Bucket> CredentialsCommand::renew(Bucket bucket, bool were_refused) {
   if (!current_ || runtime.wall_time() >= due_at_ ||
       (were_refused && bucket.access_key == current_->access_key &&
        bucket.session_token == current_->session_token)) {
-    current_ = parse_credentials(
-        co_await stores_.run([command = command_](std::stop_token) { return output_of(command); }));
+    current_ = parse_credentials(co_await stores_.run(
+        [command = command_](std::stop_token stop) { return output_of(command, kPatience, stop); }));
     // A program that caches them gives the same ones again, so it is asked ever sooner, but not at every
     // call.
     const Timestamp now = runtime.wall_time();

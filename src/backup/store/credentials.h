@@ -3,6 +3,8 @@
 // That program may ask whatever issues them. Millrace itself asks nobody, and never sends it to a node.
 #pragma once
 
+#include <stop_token>
+
 #include "backup/store/object_store.h"
 #include "base/semaphore.h"
 
@@ -21,6 +23,9 @@ struct Credentials {
 
 // Of the JSON that AWS specifies for a `credential_process`. Throws kStoreFailed, and shows none of it.
 Credentials parse_credentials(std::string_view json);
+
+// Runs a shell command, and blocks. Throws kStoreFailed if it fails, or has to be killed.
+std::string output_of(const std::string& command, Duration patience, const std::stop_token& stop);
 
 class CredentialsCommand {
  public:

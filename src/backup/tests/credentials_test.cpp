@@ -23,5 +23,17 @@ TEST(Credentials, ThatAreMalformedAreRefusedUnseen) {
                 testing::ThrowsMessage<Error>(testing::Not(HasSubstr("hidden"))));
 }
 
+TEST(Credentials, ACommandThatDoesNotEndIsKilled) {
+  const auto fails_with = [](const char* text) { return testing::ThrowsMessage<Error>(HasSubstr(text)); };
+  EXPECT_EQ(output_of("echo one; echo two", 1h, {}), "one\ntwo\n");
+  EXPECT_THAT([] { output_of("echo one; exit 3", 1h, {}); }, fails_with("has failed"));
+  EXPECT_THAT([] { output_of("exec yes", 1h, {}); }, fails_with("has printed over"));
+  for (const char* command : {"exec sleep 3600", "exec sleep 3600 >&-"})
+    EXPECT_THAT([&] { output_of(command, 50ms, {}); }, fails_with("has not ended"));
+  std::stop_source cancelled;
+  cancelled.request_stop();
+  EXPECT_THAT([&] { output_of("exec sleep 3600", 1h, cancelled.get_token()); }, fails_with("was stopped"));
+}
+
 }  // namespace
 }  // namespace millrace::backup

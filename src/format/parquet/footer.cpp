@@ -31,6 +31,32 @@ uint32_t check_trailer(const InputFile& file) {
   return length;
 }
 
+// Each of Thrift's first fields is a small number: a page's type and then its size, or the version of a file
+// without pages and then its schema.
+constexpr std::string_view kFileStart = "PAR1\x15";
+constexpr size_t kFileStartBytes = kFileStart.size() + 2;
+
+bool has_file_start(std::string_view bytes) {
+  for (size_t at = 0; (at = bytes.find(kFileStart, at)) != std::string_view::npos; ++at) {
+    const std::string_view next = bytes.substr(at + kFileStart.size());
+    if (next.size() >= 2 && static_cast<uint8_t>(next[0]) <= 6 && (next[1] == 0x15 || next[1] == 0x19))
+      return true;
+  }
+  return false;
+}
+
+// If files have been joined, the last one's footer points into the first, and may well fit it. The last then
+// begins no later than at `unexplained`, which counts the bytes between the pages and the footer. In a sound
+// file those are only its indexes, so little is read.
+void refuse_joined_files(const InputFile& file, uint64_t unexplained) {
+  while (unexplained > 0) {
+    const size_t size = std::min<uint64_t>(unexplained, kPieceBytes);
+    unexplained -= size;
+    if (has_file_start(file.read(1 + unexplained, size - 1 + kFileStartBytes).view()))
+      throw Error(kBadFile, "the input is several Parquet files joined together; load each by itself");
+  }
+}
+
 }  // namespace
 
 Footer::Footer(const InputFile& file) : in_(file, kPieceBytes, "the footer") {
@@ -63,6 +89,7 @@ Footer::Footer(const InputFile& file) : in_(file, kPieceBytes, "the footer") {
   require(row_groups_at && stated_rows, "the footer is incomplete");
   if (std::cmp_not_equal(*stated_rows, rows_))
     damaged(fmt::format("it claims {} rows, and its row groups have {}", *stated_rows, rows_));
+  refuse_joined_files(file, begin_ - pages_end_);
   in_.seek(*row_groups_at, end_);
 }
 
@@ -134,6 +161,7 @@ uint64_t Footer::check_row_groups() {
     require(rows <= INT64_MAX - rows_, "its row groups claim an impossible number of rows");
     rows_ += rows;
     for (const ChunkPlace& place : places) {
+      pages_end_ = std::max(pages_end_, place.end);
       bytes += place.end - place.begin;
       require(bytes <= begin_, "its column chunks claim more bytes than it has");
     }

@@ -41,6 +41,7 @@ class Footer {
   ThriftReader in_;
   uint64_t begin_ = 0;
   uint64_t end_ = 0;
+  uint64_t pages_end_ = kMagic.size();
   std::vector<FileField> fields_;
   size_t chunks_ = 0;  // Of each row group.
   uint64_t rows_ = 0;

@@ -74,6 +74,14 @@ void ParquetRecords::match_fields() {
   check_fields(uses);
   if (selected.empty()) throw Error(kBadRecord, "the file has no field to load");
   file_->select(selected);
+  for (const bool wants_key : {true, false}) {
+    for (size_t index = 0; index < inputs_.size(); ++index) {
+      const Input& input = inputs_[index];
+      const bool may_be_key =
+          input.column ? std::ranges::count(options_.key, *input.column) > 0 : input.part.has_value();
+      if (may_be_key == wants_key) keys_first_.push_back(index);
+    }
+  }
 }
 
 void ParquetRecords::check_fields(const std::vector<FieldUse>& uses) const {
@@ -245,12 +253,14 @@ std::string_view ParquetRecords::text_of(size_t input, size_t row) {
   return json.starts_with('"') ? json.substr(1, json.size() - 2) : json;
 }
 
-// A row has no text of its own, so an invalid one is set aside as a JSON object.
+// A row has no text of its own, so an invalid one is set aside as a JSON object. A long one is cut, so it
+// begins with the key, which an erasure must find.
 std::string_view ParquetRecords::describe(size_t row) {
   description_.truncate(0);
-  for (size_t input = 0; input < inputs_.size() && description_.size() <= kRecordBytesMax; ++input) {
+  for (const size_t input : keys_first_) {
+    if (description_.size() > kRecordBytesMax) break;
     const Column& values = batch_.columns[input];
-    description_.put(input == 0 ? '{' : ',');
+    description_.put(description_.empty() ? '{' : ',');
     print_json_string(description_, inputs_[input].name);
     description_.put(':');
     if (has_strings(values) && values.type.id != TypeId::kNumeric && !values.is_null(row)) {

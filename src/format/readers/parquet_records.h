@@ -51,6 +51,7 @@ class ParquetRecords {
   uint64_t kept_bytes_ = 0;
   std::optional<parquet::FileReader> file_;
   std::vector<Input> inputs_;
+  std::vector<size_t> keys_first_;  // The places of inputs_.
   uint64_t rows_read_ = 0;
 
   // Of the batch that is being read.
