@@ -174,7 +174,7 @@ def test_a_restore_after_an_erasure_leaves_out_the_text_of_invalid_rows(cluster:
     customers.sql("DROP TABLE whole")
 
     customers.sql("ALTER TABLE $t SET (retention = '1 second')")
-    eventually(lambda: not customers.sql("SELECT 1 FROM $t_aside"))
+    eventually(lambda: not customers.sql("SELECT 1 FROM $t_aside UNION ALL SELECT 1 FROM $t_homes_aside"))
     customers.erase(*range(70, 90))
     customers.sql("VACUUM $t")  # Until their files are written again, an erasure still finds the rows.
     customers.erase(65)
