@@ -53,7 +53,7 @@ std::shared_ptr<void> serve_table(const Host& host, Router& router, auto handler
 
 }  // namespace
 
-Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
+Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, ChangeLogTuning change_logs)
     : router_(router),
       groups_(groups),
       scheduler_(scheduler),
@@ -63,7 +63,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
           [&scheduler] { return scheduler.pressure(); }, [&scheduler] { return scheduler.is_stuck(); },
           [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
       group_commit_(router.runtime()),
-      change_logs_(std::make_shared<ChangeLogPool>(router.runtime().memory())),
+      change_logs_(std::make_shared<ChangeLogPools>(router.runtime().memory(), change_logs)),
       dimension_copies_(std::make_unique<DimensionCopies>(router)),
       poll_(router.rpc()),
       totals_(router.runtime().metrics()),
@@ -263,10 +263,6 @@ std::shared_ptr<ShardGroup> Host::shard_group(TableId table, uint32_t index) con
   const auto found = tables_.find(table);
   if (found == tables_.end() || index >= found->second->shard_groups().size()) return nullptr;
   return found->second->shard_groups()[index];
-}
-
-void Host::keep_in_memory(TableId table, Timestamp time) {
-  if (const auto found = tables_.find(table); found != tables_.end()) found->second->keep_in_memory(time);
 }
 
 std::shared_ptr<void> Host::yield_to_finals(FeedScheduler::FinalsAreLate are_late) {

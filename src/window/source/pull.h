@@ -9,10 +9,10 @@ struct Pull {
   struct Set {
     SharedPaneSet set;
     TimeRange range;
-    std::vector<Receipt> receipts;
     bool is_unprivileged = false;  // These are as in PanesWanted.
     HeldPanes held;
     std::optional<ChangesWanted> changes;
+    std::optional<OpenWanted> open;
   };
 
   PullTerms terms;
@@ -20,13 +20,12 @@ struct Pull {
 };
 
 struct Pulled {
-  // For each set asked for. If it honours all of that set's receipts it adds to what they cover, and
-  // otherwise it honours none.
-  std::vector<PanesFound> sets;
+  std::vector<PanesFound> sets;                 // For each set asked for.
   std::vector<partition::PartitionId> missing;  // In order.
   Timestamp cutoff = kBeginningOfTime;          // See PullPanes.
   bool is_consistent = true;
   size_t partitions = 0;  // That have answered.
+  Cut cut;                // See PullPanes.
 };
 
 // Counts each of `partitions` once, and asks again for just those that are missing until `patience` is over.
