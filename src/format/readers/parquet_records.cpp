@@ -16,6 +16,14 @@ size_t longest_string(const Column& column) {
   return longest;
 }
 
+// DuckDB writes an infinite date or time as the greatest number, or its negative.
+int sign_of_infinity(const Column& column, size_t row) {
+  const TypeId type = column.type.id;
+  if (type == TypeId::kDate) return column.as<int32_t>()[row] / INT32_MAX;
+  if (type != TypeId::kTimestamp && type != TypeId::kLocalTimestamp) return 0;
+  return static_cast<int>(column.as<int64_t>()[row] / INT64_MAX);
+}
+
 }  // namespace
 
 ParquetRecords::ParquetRecords(const ReadOptions& options, Cells& cells) : options_(options), cells_(cells) {
@@ -66,6 +74,14 @@ void ParquetRecords::match_fields() {
   check_fields(uses);
   if (selected.empty()) throw Error(kBadRecord, "the file has no field to load");
   file_->select(selected);
+  for (const bool wants_key : {true, false}) {
+    for (size_t index = 0; index < inputs_.size(); ++index) {
+      const Input& input = inputs_[index];
+      const bool may_be_key =
+          input.column ? std::ranges::count(options_.key, *input.column) > 0 : input.part.has_value();
+      if (may_be_key == wants_key) keys_first_.push_back(index);
+    }
+  }
 }
 
 void ParquetRecords::check_fields(const std::vector<FieldUse>& uses) const {
@@ -225,6 +241,8 @@ void ParquetRecords::add_field(size_t index, size_t row, std::span<std::string_v
 
 std::string_view ParquetRecords::json_of(size_t input, size_t row) {
   value_.truncate(0);
+  if (const int sign = sign_of_infinity(batch_.columns[input], row); sign != 0)
+    return sign > 0 ? R"("infinity")" : R"("-infinity")";
   inputs_[input].json.write(value_, batch_.columns[input], row);
   return value_.view();
 }
@@ -235,18 +253,20 @@ std::string_view ParquetRecords::text_of(size_t input, size_t row) {
   return json.starts_with('"') ? json.substr(1, json.size() - 2) : json;
 }
 
-// A row has no text of its own, so an invalid one is set aside as a JSON object.
+// A row has no text of its own, so an invalid one is set aside as a JSON object. A long one is cut, so it
+// begins with the key, which an erasure must find.
 std::string_view ParquetRecords::describe(size_t row) {
   description_.truncate(0);
-  for (size_t input = 0; input < inputs_.size() && description_.size() <= kRecordBytesMax; ++input) {
+  for (const size_t input : keys_first_) {
+    if (description_.size() > kRecordBytesMax) break;
     const Column& values = batch_.columns[input];
-    description_.put(input == 0 ? '{' : ',');
+    description_.put(description_.empty() ? '{' : ',');
     print_json_string(description_, inputs_[input].name);
     description_.put(':');
     if (has_strings(values) && values.type.id != TypeId::kNumeric && !values.is_null(row)) {
       print_json_string(description_, values.string(row).substr(0, kRecordBytesMax));
     } else {
-      inputs_[input].json.write(description_, values, row);
+      description_.append(json_of(input, row));
     }
   }
   description_.put('}');

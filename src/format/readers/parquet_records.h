@@ -39,7 +39,7 @@ class ParquetRecords {
   std::optional<Batch> whole_batch() const;
   void add_record(size_t row);
   void add_field(size_t input, size_t row, std::span<std::string_view> record);
-  // These last until the next call. The value is not NULL.
+  // These last until the next call. Only JSON has a NULL.
   std::string_view json_of(size_t input, size_t row);
   std::string_view text_of(size_t input, size_t row);
   std::string_view describe(size_t row);
@@ -51,6 +51,7 @@ class ParquetRecords {
   uint64_t kept_bytes_ = 0;
   std::optional<parquet::FileReader> file_;
   std::vector<Input> inputs_;
+  std::vector<size_t> keys_first_;  // The places of inputs_.
   uint64_t rows_read_ = 0;
 
   // Of the batch that is being read.

@@ -1,5 +1,6 @@
-// The sealed panes that a set's windows still need, as they travel. Each of a shard's three replicas has one,
-// so a follower is warm without ever decoding a cell, and any replica can fill another at no cost.
+// The sealed panes that a set's windows still need, and the open ones at the same cut, as they travel. Each
+// of a shard's three replicas has one, so a follower is warm without ever decoding a cell, and any replica
+// can fill another at no cost.
 //
 // A pane never changes, and keeps its id on every replica. So a copy carries only the panes that the other
 // side lacks, whether they were sealed, joined, thinned or added as deltas.
@@ -45,6 +46,8 @@ struct PaneCopy {
   SealedState state;
   std::vector<PaneId> ids;        // Of all its panes, in order.
   std::vector<PackedPane> panes;  // Those that the taker lacks, or the first of them.
+  Since<8> since_8;
+  std::optional<OpenPanes> open;  // If some of the panes follow the sealed ones.
 };
 
 // What a replica has, as it tells one that it copies from.
@@ -76,12 +79,15 @@ class SealedPanes {
   PaneCopy copy_without(std::span<const PaneId> had, size_t bytes_max = SIZE_MAX) const;
   // Its state and its panes change only once it has all of the copy's.
   void absorb(PaneCopy copy);
+  // For the disk. No delta could reach open panes by the time that they are loaded.
+  SealedPanes without_open() const;
   // See unexpired_from(). False if there was nothing to drop.
   bool drop_expired(Timestamp cutoff);
 
  private:
   SharedPaneSet set_;
   SealedState state_;
+  std::optional<OpenPanes> open_;
   std::vector<PackedPane> panes_;
   std::vector<PackedPane> arriving_;  // By id.
 };

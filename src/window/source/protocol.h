@@ -3,6 +3,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "base/retired.h"
 #include "window/definition/context.h"
 #include "window/definition/shard.h"
 #include "window/panes/pane_store.h"
@@ -10,15 +11,11 @@
 
 namespace millrace::window {
 
-// Says which of one leader's open panes a merger has been sent: see LocalPanes.
+// By this, a leader of 0.5.1 knew which open panes it had sent a merger.
 struct Receipt {
-  partition::PartitionId partition;  // The first of those whose records they hold.
+  partition::PartitionId partition;
   uint64_t series;
   uint64_t parts;
-  Since<8> since_8;
-  // A digest of where each partition last corrected or rejoined those records. Unlike `series`, it is the
-  // same whichever leader or cache entry has read them.
-  std::optional<uint64_t> corrections;
 };
 
 // How far sealed panes have taken in one partition's changes. It means the same on every replica.
@@ -35,6 +32,23 @@ using ChangePositions = boost::container::flat_map<partition::PartitionId, Chang
 
 inline ChangePosition position_of(const partition::Snapshot& view) {
   return {view.header.change_count, view.header.restated};
+}
+
+// A place in one partition's log. It means the same on every replica.
+struct CutPosition {
+  uint64_t doubted_in = 0;  // As in PartitionState. Under another, the same index may name another entry.
+  uint64_t index = 0;
+  ChangePosition changes;
+
+  auto operator<=>(const CutPosition&) const = default;
+};
+
+// The place in each partition's log that some panes stand at. They have the records of their time that were
+// logged by then, and no others.
+using Cut = boost::container::flat_map<partition::PartitionId, CutPosition>;
+
+inline CutPosition cut_of(const partition::Snapshot& view) {
+  return {view.header.doubted_in, view.position, position_of(view)};
 }
 
 // The sealed panes that a merger has. A seal brings them, and its own panes, to one place in each log.
@@ -69,7 +83,7 @@ struct DimensionStamp {
   uint64_t before_begin = 0;
   uint64_t before_end = 0;
   uint64_t any_time = 0;
-  bool is_mixed = false;  // With a refresh: some of its panes were read under another state.
+  bool is_mixed = false;  // Some of its panes were read under another state.
   Since<8> since_8;
   // A digest of the small dimensions' rows before the range's end, if every partition has the same.
   uint64_t versions = 0;
@@ -114,17 +128,64 @@ struct ChangesWanted {
   bool removed = false;  // The rows that they took away, and not those that they added.
 };
 
+// Panes that a merger has of time between its seal and the read mark.
+struct OpenPanes {
+  TimeRange range;
+  Cut cut;  // It has every partition.
+};
+
+// All the time after a merger's other panes.
+struct TailWanted {
+  Timestamp from;
+  Cut after;  // The merger has the records up to here. It has none of a partition that is left out.
+};
+
+// What a pull asks of the time that is not sealed. All panes of that time but the tail's are cut at multiples
+// of kLivePaneMax, since a merger may come to seal them, or to drop them, at any of those.
+struct OpenWanted {
+  std::vector<OpenPanes> held;  // Their deltas are wanted. They are in order, and leave no gap.
+  // Its base is wanted, in PanesFound::panes. It lies before ReadLevel::read_through.
+  TimeRange slice{kEndOfTime, kEndOfTime};
+  std::optional<TailWanted> tail;
+};
+
+// The deltas of OpenWanted::held are with those of the sealed panes, in ChangesFound.
+struct OpenFound {
+  // Adds that of other partitions.
+  void add(OpenFound other) {
+    partitions += other.partitions;
+    unknown_from = std::min(unknown_from, other.unknown_from);
+    std::ranges::move(other.tail, std::back_inserter(tail));
+    is_tail_refused |= other.is_tail_refused;
+    corrections += other.corrections;
+    stamp.add(other.stamp);
+  }
+
+  // How many it is of. A node that has yet to activate layout 8 passes on neither the question nor this.
+  uint32_t partitions = 0;
+  // The earliest time of the held panes that has changed in a way which no delta tells.
+  Timestamp unknown_from = kEndOfTime;
+  std::vector<PackedPane> tail;
+  bool is_tail_refused = false;  // Records after TailWanted::after cannot be told from the earlier ones.
+  // A digest of where each partition last corrected, erased or rejoined records of any window that ends
+  // after HeldPanes::range.
+  uint64_t corrections = 0;
+  DimensionStamp stamp;  // Of all time.
+};
+
 // One pane set's part in a pull.
 struct PanesWanted {
   PaneSetId set;
   Bytes def;  // Its PaneSetDef. Empty unless the node has said that it does not know it.
   TimeRange range;
-  std::vector<Receipt> receipts;  // What they cover is left out, if the leader still has it.
+  Retired<std::vector<Receipt>, 8> receipts;
   // It serves a view of a user who is no administrator of the table.
   bool is_unprivileged = false;
   HeldPanes held;  // With a seal, whose `range` may then be empty.
   // With kOnce, in place of the stored records. PanesFound::changes then has `marked` and `last`.
   std::optional<ChangesWanted> changes;
+  Since<8> since_8;
+  std::optional<OpenWanted> open;  // With a seal.
 };
 
 struct PanesFound {
@@ -133,6 +194,7 @@ struct PanesFound {
     for (const PackedPane& pane : panes) bytes += pane.cells.size();
     for (const PackedPane& pane : changes.deltas) bytes += pane.cells.size();
     for (const PackedPane& pane : changes.removed) bytes += pane.cells.size();
+    for (const PackedPane& pane : open.tail) bytes += pane.cells.size();
     return bytes;
   }
 
@@ -147,20 +209,21 @@ struct PanesFound {
     processor_time += other.processor_time;
     if (is_too_much) return;
     std::ranges::move(other.panes, std::back_inserter(panes));
-    std::ranges::copy(other.receipts, std::back_inserter(receipts));
-    receipts_honoured += other.receipts_honoured;
     changes.add(std::move(other.changes));
+    open.add(std::move(other.open));
   }
 
   std::vector<PackedPane> panes;
-  uint32_t receipts_honoured = 0;
-  std::vector<Receipt> receipts;  // For these panes and those left out, if they are open.
-  bool is_too_much = false;       // For the memory of a node on the way. There are then no panes.
-  std::optional<Error> error;     // With that, if it is rather that the set cannot run on such a node.
-  bool is_slow = false;           // Or that others should not wait for it. Ask again apart.
-  ChangesFound changes;           // With a seal. A refresh has only the positions of its snapshot.
-  bool is_suspended = false;      // With is_too_much, if it is rather for lack of processors.
-  Duration processor_time{};      // That the set has taken on the leaders, and no merger has been told of.
+  Retired<uint32_t, 8> receipts_honoured;
+  Retired<std::vector<Receipt>, 8> receipts;
+  bool is_too_much = false;    // For the memory of a node on the way. There are then no panes.
+  std::optional<Error> error;  // With that, if it is rather that the set cannot run on such a node.
+  bool is_slow = false;        // Or that others should not wait for it. Ask again apart.
+  ChangesFound changes;        // With a seal.
+  bool is_suspended = false;   // With is_too_much, if it is rather for lack of processors.
+  Duration processor_time{};   // That the set has taken on the leaders, and no merger has been told of.
+  Since<8> since_8;
+  OpenFound open;  // If the pull asked for any.
 };
 
 // How a reader's pull may be fitted in with other readers'. See ReadQueue.
@@ -173,9 +236,9 @@ struct Pacing {
 // What all the sets of a pull have in common.
 struct PullTerms {
   enum class Purpose : uint8_t {
-    kSeal,     // The ranges are behind the seal. Leaders keep the panes a while, for the other shards.
-    kRefresh,  // The ranges are endless. Leaders keep the panes, and go on adding to them.
-    kOnce,     // Leaders keep nothing.
+    kSeal,     // A merger's. Leaders keep the panes a while, for the other shards.
+    kRefresh,  // A merger of 0.5.1 asks for all open panes. Each set is then too much.
+    kOnce,     // A reader's. Leaders keep nothing.
   };
 
   partition::TableId table;
@@ -183,12 +246,11 @@ struct PullTerms {
   Shard shard;
   partition::ReadLevel level;
   Priority priority = Priority::kPane;
-  Duration age_max{};  // A refresh may lack the records that are younger than this.
-  std::vector<PaneSetId>
-      kept_sets;           // With a refresh: all that the merger has, in order. Others need no filling.
+  Duration age_max{};  // Unless it is zero, the answer may lack only the records that are younger than this.
+  Retired<std::vector<PaneSetId>, 8> kept_sets;
   bool is_apart = false;   // The pull is of one set, whose expressions may take any time.
-  uint32_t last_loss = 0;  // That the merger knows of. Leaders keep no panes across one.
-  std::optional<ChangePositions> as_of;  // With kOnce: see KeptSnapshots.
+  uint32_t last_loss = 0;  // That the merger knows of. Leaders of 0.5.1 keep no panes across one.
+  std::optional<ChangePositions> as_of;  // With kOnce: see RecentSnapshots::go_back().
   Since<7> since_7;
   // If it is confirmed, leaders wait a moment for the other shards' pulls, and answer all from one snapshot.
   bool together = false;
@@ -196,9 +258,8 @@ struct PullTerms {
   uint64_t sliced_read = 0;
   Since<8> since_8;
   std::vector<NamedVersion> versions;  // With that.
-  // With kSeal: those of a recent refresh. Leaders that still have its snapshots answer from them.
-  std::optional<ChangePositions> refreshed_at;
-  Pacing pacing;  // With kOnce.
+  std::optional<Cut> at;  // With kOnce and `as_of`: the very snapshots, since open panes are to be read.
+  Pacing pacing;          // With kOnce.
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.
@@ -213,6 +274,8 @@ struct PullPanes {
     Timestamp cutoff = kBeginningOfTime;  // Records before this may be lacking.
     // False if a partition has logged a loss after the level's restatement, or lacks changes that are held.
     bool is_consistent = true;
+    Since<8> since_8;
+    Cut cut;  // With a seal: that of all its panes.
   };
 
   PullTerms terms;

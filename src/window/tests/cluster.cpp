@@ -128,7 +128,8 @@ void ClusterTest::form(size_t count, uint64_t seed, partition::TableOptions opti
   client = &laptop.emplace<feed::Client>(*router);
   for (const Address& address : addresses) {
     const size_t bytes = memory_of.contains(nodes.size()) ? memory_of[nodes.size()] : memory_bytes;
-    nodes.push_back({&world->add_node(address, {.memory_bytes = bytes, .costs = costs})});
+    const std::optional own = costs_of.contains(nodes.size()) ? costs_of[nodes.size()] : costs;
+    nodes.push_back({&world->add_node(address, {.memory_bytes = bytes, .costs = own})});
     start(nodes.size() - 1);
   }
 }
@@ -153,7 +154,7 @@ void ClusterTest::start(size_t node) {
   machine.emplace<feed::Relay>(routes);
   auto& copy = machine.emplace<CatalogCopy>(machine.runtime(), *catalog, partitions);
   nodes[node].partitions = &partitions;
-  nodes[node].windows = &machine.emplace<Service>(routes.rpc(), copy, partitions, routes);
+  nodes[node].windows = &machine.emplace<Service>(routes.rpc(), copy, partitions, routes, view_tuning);
 }
 
 int64_t ClusterTest::metric(std::string_view name) {
