@@ -41,6 +41,15 @@ Landmark landmark_of(const rd_kafka_message_t& message) {
   return {message.offset, checksum(bytes_at(message.payload, message.len), of_time)};
 }
 
+// Values lie one after another in the broker's answer, which another thread has read long ago.
+void prefetch_next_values(const rd_kafka_message_t& message) {
+  constexpr size_t kAheadBytes = 1024;
+  constexpr size_t kLineBytes = 64;
+  const uintptr_t ahead = std::bit_cast<uintptr_t>(message.payload) + kAheadBytes;
+  for (size_t at = 0; at < std::min(message.len + kLineBytes, kAheadBytes); at += kLineBytes)
+    __builtin_prefetch(std::bit_cast<const char*>(ahead + at));
+}
+
 size_t count_braces(std::string_view text) {
   size_t count = 0;
   for (size_t at = 0; (at = text.find('{', at)) != std::string_view::npos; ++at) ++count;
@@ -344,6 +353,7 @@ Polled Consumer::poll(PollLimits limits) {
       run->stop_offset = message->offset;
       stop(last);
     } else {
+      prefetch_next_values(*message);
       run->next_offset = message->offset + 1;
       const Landmark landmark = landmark_of(*message);
       if (!run->first) run->first = landmark;
@@ -356,7 +366,7 @@ Polled Consumer::poll(PollLimits limits) {
       if (message->len == 0) continue;
       const std::string_view value = bytes_at(message->payload, message->len);
       const size_t before = run->with_values.bytes();
-      limits.only_values ? run->with_values.add({.offset = message->offset, .value = value})
+      limits.only_values ? run->with_values.add_value(message->offset, value)
                          : add_whole(*message, run->with_values);
       bytes += run->with_values.bytes() - before;
       records += std::max<size_t>(count_braces(value), 1);

@@ -29,6 +29,12 @@ class MessageList {
       bytes_.append(part);
   }
 
+  // Nearly all messages come this way, so it builds no Message.
+  void add_value(int64_t offset, std::string_view value) {
+    entries_.emplace_back(offset, -1, bytes_.size(), static_cast<uint32_t>(value.size()), 0, -1);
+    bytes_.append(value);
+  }
+
   size_t size() const { return entries_.size(); }
   size_t bytes() const { return bytes_.size(); }
 
