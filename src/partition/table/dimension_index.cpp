@@ -229,6 +229,28 @@ bool DimensionIndex::add_series_changed(const DimensionIndex& other, std::vector
   return true;
 }
 
+const std::vector<uint32_t>& DimensionIndex::key() const { return base_->rows.key(); }
+
+size_t DimensionIndex::places() const { return base_->rows.id_end() + rows_of(layers_); }
+
+Batch DimensionIndex::rows_from(size_t& place, size_t count, std::span<const DimensionColumn> columns) const {
+  if (const size_t end = base_->rows.id_end(); place < end) {
+    const size_t first = std::exchange(place, std::min(place + count, end));
+    return base_->rows.read_all(first, place, columns);
+  }
+  size_t first = place - base_->rows.id_end();
+  auto layer = layers_.begin();
+  for (; first >= (*layer)->rows.rows; ++layer) first -= (*layer)->rows.rows;
+  const Batch& all = (*layer)->rows;
+  Batch rows{.rows = std::min(count, all.rows - first)};
+  for (const auto [number, type] : columns) {
+    rows.columns.push_back(number < all.columns.size() ? all.columns[number].slice(first, first + rows.rows)
+                                                       : Column::all_null(type, rows.rows));
+  }
+  place += rows.rows;
+  return rows;
+}
+
 Batch DimensionIndex::as_of(const Batch& keys, const Column& times,
                             std::span<const DimensionColumn> columns) const {
   constexpr uint32_t kNone = HashedRows::kNone;

@@ -36,6 +36,12 @@ class DimensionIndex final : public Dimension {
   // Adds the series in which the two may differ, among others. False if they have different bases.
   bool add_series_changed(const DimensionIndex& other, std::vector<Batch>& series) const;
 
+  // For a walk over every row that as_of() may give, and over some that were deleted or replaced. A call
+  // reads up to `count` places, and moves `place` past them. Most rows come in order of their series' hash.
+  size_t places() const;
+  Batch rows_from(size_t& place, size_t count, std::span<const DimensionColumn> columns) const;
+  const std::vector<uint32_t>& key() const;
+
  private:
   class Shortcuts;
 

@@ -85,6 +85,7 @@ void HashedRows::fill(std::span<const uint64_t> words, const Column& times,
   for (Slot& slot : slots_) slot.word = distinct.front();
   Rows places(distinct.size());
   hash_.places_of(distinct, places.data());
+  home_of_spare_word_ = places.front();
   std::vector<int64_t> by_slot(slots_.size(), since[last_rows.front()]);
   for (size_t i = 0; const uint32_t row : last_rows) {
     const uint64_t era = std::ranges::lower_bound(era_ends_, since[row]) - era_ends_.begin();
@@ -157,6 +158,40 @@ Column HashedRows::read(DimensionColumn column, const Found& found) const {
   std::ranges::transform(found.ids, times.extend<int64_t>(found.ids.size()),
                          [this](uint32_t id) { return valid_from(id); });
   return times.view();
+}
+
+Column HashedRows::read_words(Type type, RowSpan ids) const {
+  const auto word_of = [this](uint32_t id) {
+    return slots_[id < slots_.size() ? id : earlier_[id - slots_.size()].slot].word;
+  };
+  ColumnBuilder words(type);
+  if (type.layout() == Layout::kInt32) {
+    std::ranges::transform(ids, words.extend<int32_t>(ids.size()), word_of);
+  } else {
+    std::ranges::transform(ids, words.extend<int64_t>(ids.size()), word_of);
+  }
+  return words.view();
+}
+
+Batch HashedRows::read_all(uint32_t first_id, uint32_t end_id,
+                           std::span<const DimensionColumn> columns) const {
+  Found found{Rows(end_id - first_id), std::vector<uint64_t>(end_id - first_id)};
+  size_t count = 0;
+  for (uint32_t id = first_id; id < end_id; ++id) {
+    found.ids[count] = id;
+    found.values[count] = values_of(id);
+    const bool is_free = id < slots_.size() && slots_[id].word == slots_[home_of_spare_word_].word &&
+                         id != home_of_spare_word_;
+    count += is_free ? 0 : 1;
+  }
+  found.ids.resize(count);
+  found.values.resize(count);
+  Batch rows{.rows = count};
+  for (const DimensionColumn column : columns) {
+    const bool is_word = has_exact_words_ && key_.size() > 1 && column.number == key_.front();
+    rows.columns.push_back(is_word ? read_words(column.type, found.ids) : read(column, found));
+  }
+  return rows;
 }
 
 void HashedRows::flag(const Batch& series) const {

@@ -49,6 +49,10 @@ class HashedRows {
   // It is only a hint, so older states may see it too.
   void flag(const Batch& series) const;
 
+  // Ids are below this, and a few of them belong to no row.
+  size_t id_end() const { return slots_.size() + earlier_.size(); }
+  Batch read_all(uint32_t first_id, uint32_t end_id, std::span<const DimensionColumn> columns) const;
+
   int64_t valid_from(uint32_t id) const;
   uint64_t values_of(uint32_t id) const;
   uint32_t number_of(uint32_t id) const { return values_.number_in(values_of(id)); }
@@ -76,6 +80,7 @@ class HashedRows {
   uint32_t find_in(uint32_t slot, const Probes& probes, size_t probe, int64_t time) const;
   void find_earlier(const Probes& probes, RowSpan some, Found& found, Rows& unsure) const;
   void confirm_series(const Probes& probes, const Found& found, Rows& unsure) const;
+  Column read_words(Type type, RowSpan ids) const;
   bool is_of_series(uint32_t id, const Probes& probes, size_t probe) const;
 
   std::vector<uint32_t> key_;
@@ -84,6 +89,7 @@ class HashedRows {
   PackedValues values_;
   PerfectHash hash_;
   mutable std::vector<Slot> slots_;  // Their places are the first ids.
+  uint32_t home_of_spare_word_ = 0;  // The slot whose word the free ones have.
   std::vector<int64_t> era_ends_;    // No row of an era begins later. They ascend.
   // The slots' valid_from, as bit-packed distances from the least.
   Buffer valid_from_;

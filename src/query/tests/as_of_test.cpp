@@ -295,6 +295,48 @@ class AsOfTest : public StatementTest {
   }
 };
 
+TEST_F(AsOfTest, AFilterOnADimensionSparesLookupsAndChangesNoAnswer) {
+  run(
+      {"CREATE TABLE towns (name text, since timestamptz, town int, PRIMARY KEY (name, since)) WITH "
+       "(valid_from = since)",
+       "INSERT INTO towns SELECT 'owner ' || m, '2000-01-01Z', m % 20 FROM generate_series(0, 90) m",
+       fmt::format("INSERT INTO towns VALUES ('owner 8', {0}, 7), ('owner 7', {0}, 8)", at(2)),
+       fmt::format("INSERT INTO owners SELECT m, {}, 'owner ' || m % 9 FROM generate_series(1, 300) m",
+                   at(3)),
+       fmt::format("INSERT INTO r SELECT m, {} + s * interval '1 s', m FROM generate_series(1, 1100) m, "
+                   "generate_series(1, 5) s",
+                   at(0)),
+       view("indexed", "name")});
+  cluster.world.run_for(10s);
+  // These lie in layers above the index's base.
+  run({fmt::format("INSERT INTO owners VALUES (1050, {0}, 'owner 7'), (500, {0}, 'owner 27')", at(4)),
+       fmt::format("DELETE FROM owners WHERE meter = 107 AND since = {}", at(3))});
+  cluster.world.run_for(1s);
+
+  const std::string joined =
+      "SELECT r.meter, ts, name, town, kw FROM r LEFT JOIN AS_OF(owners, ts) o ON o.meter = r.meter LEFT "
+      "JOIN "
+      "AS_OF(towns, ts) t USING (name)";
+  for (const auto& [condition, spares] : std::map<std::string, bool>{{"name = 'owner 7'", true},
+                                                                     {"town = 7", true},
+                                                                     {"town = 7 AND name < 'owner 5'", true},
+                                                                     {"town = 7 OR town IS NULL", false},
+                                                                     {"name IS NULL", false},
+                                                                     {"town = 7 OR kw = 3", false},
+                                                                     {"town <> 7", false}}) {
+    const auto ask = [&](std::string_view fence) {
+      return cluster.sql(
+          fmt::format("SELECT * FROM ({} {}) q WHERE {} ORDER BY 1, 2", joined, fence, condition));
+    };
+    const int64_t before = metric("query_lookups_spared_total");
+    const Lines expected = ask("LIMIT 1000000");
+    ASSERT_EQ(metric("query_lookups_spared_total"), before);
+    ASSERT_GT(expected.size(), 10) << expected.front();
+    EXPECT_EQ(ask(""), expected) << condition;
+    EXPECT_EQ(metric("query_lookups_spared_total") > before + 3000, spares) << condition;
+  }
+}
+
 TEST_F(AsOfTest, ABackdatedChangeCostsOnlyItsRecordsAndGroups) {
   run({view("v", "name"),
        "CREATE MATERIALIZED VIEW peak AS SELECT window_end, max(kw) FROM TUMBLE(r, ts, '10 s') GROUP BY 1",

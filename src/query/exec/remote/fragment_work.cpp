@@ -24,6 +24,7 @@ FragmentWork::FragmentWork(Engine& engine, Fragment fragment, const Allowance& a
       lane_effort(kLaneEffortPerBlockRow * engine.partitions.tuning().block_rows) {
   if (!table || table->schema.size() < this->fragment.table_width)
     throw Error(sqlstate::kUnavailable, "{} does not know the table yet", engine.rpc.self());
+  if (this->fragment.joins_colocated()) wanted_series.emplace(this->fragment, table->event_time);
   const std::vector<Op>& ops = this->fragment.ops;
   if (const auto* limit = ops.empty() ? nullptr : std::get_if<Limit>(&ops.back()))
     rows_wanted_ = row_count(*limit).value_or(UINT64_MAX);
@@ -32,6 +33,7 @@ FragmentWork::FragmentWork(Engine& engine, Fragment fragment, const Allowance& a
 Scanned FragmentWork::report_scanned(Runtime& runtime) const {
   runtime.metrics()["query_rows_scanned_total"] += static_cast<int64_t>(rows_scanned);
   runtime.metrics()["query_summaries_scanned_total"] += static_cast<int64_t>(summaries_scanned);
+  runtime.metrics()["query_lookups_spared_total"] += static_cast<int64_t>(lookups_spared);
   return Scanned{rows_scanned, summaries_scanned} += scanned_elsewhere;
 }
 

@@ -6,6 +6,7 @@
 
 #include "catalog/model/state.h"
 #include "query/exec/core/messages.h"
+#include "query/exec/remote/wanted_series.h"
 #include "query/plan/fragment.h"
 
 namespace millrace::query {
@@ -48,7 +49,9 @@ class FragmentWork {
   const Duration lane_effort;
   // Of each partition that is read here, if the fragment needs any. They are set before any lane starts.
   std::map<partition::PartitionId, partition::Dimensions> dimensions;
+  std::optional<WantedSeries> wanted_series;  // If it needs any.
   std::atomic<uint64_t> rows_scanned = 0;
+  std::atomic<uint64_t> lookups_spared = 0;
   std::atomic<uint64_t> summaries_scanned = 0;
   Scanned scanned_elsewhere;  // By helpers, and for the partners of joins. Only on the event loop.
 

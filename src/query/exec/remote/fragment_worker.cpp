@@ -116,7 +116,11 @@ class FragmentWorker {
     if (!batch) return reader_.reset();
     if (batch->rows == 0) return;
     work_->rows_scanned += batch->rows;
-    pipeline_->feed(std::move(batch));
+    if (const size_t scanned = batch->rows; work_->wanted_series) {
+      batch = work_->wanted_series->thin_out(std::move(*batch), partition_, dimensions_);
+      work_->lookups_spared += scanned - batch->rows;
+    }
+    if (batch->rows > 0) pipeline_->feed(std::move(batch));
   }
 
   void follow_race() {
