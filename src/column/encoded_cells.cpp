@@ -36,6 +36,7 @@ template <class T>
 bool EncodedIntegers<T>::open(size_t count, Reader& in) {
   auto encoding = in.get<Encoding>();
   if (encoding == Encoding::kRuns) {
+    has_runs_ = true;
     run_ends_ = decode_row_numbers(count - 1, in);
     count = elements<uint32_t>(run_ends_).size() + 1;
     encoding = in.get<Encoding>();
@@ -155,7 +156,7 @@ auto EncodedIntegers<T>::sum(size_t begin, size_t end) const -> U {
 
 template <class T>
 T EncodedIntegers<T>::at(size_t index) {
-  if (!run_ends_.empty()) index = count_before(run_ends_, index);
+  if (has_runs_) index = count_before(run_ends_, index);
   if (!has_steps_) return sum(index, index + 1) * factor_ + low_;
   sum_ += index >= summed_ ? sum(summed_, index + 1) : -sum(index + 1, summed_);
   summed_ = index + 1;

@@ -32,6 +32,7 @@ class EncodedIntegers {
   U sum(size_t begin, size_t end) const;
 
   // From the outermost encoding to the innermost. Those that are not used change nothing.
+  bool has_runs_ = false;
   Buffer run_ends_;
   U low_ = 0;
   U factor_ = 1;
