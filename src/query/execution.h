@@ -1,10 +1,12 @@
 // A running statement, as a wire protocol sees it.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/runtime.h"
 #include "base/task.h"
 #include "base/time.h"
 #include "column/column.h"
@@ -14,7 +16,7 @@ namespace millrace::query {
 
 // The options of a COPY, with the defaults of its format filled in.
 struct CopyOptions {
-  enum class Format : uint8_t { kText, kCsv, kBinary };
+  enum class Format : uint8_t { kText, kCsv, kBinary, kParquet };
 
   Format format = Format::kText;
   bool header = false;
@@ -24,7 +26,11 @@ struct CopyOptions {
   std::string null_text = "\\N";
   // COPY FROM only.
   std::string table;
-  ColumnRules rules;          // Only lengths, by place among the fields.
+  ColumnRules rules;  // By place among the fields. They have defaults only for Parquet.
+  // Parquet's fields go by name. If the statement lists columns, it picks those, and otherwise the others go
+  // into the open column.
+  bool picks_fields = false;
+  std::optional<size_t> open_column;
   std::vector<uint32_t> key;  // Of a stream table, by place among the fields.
   std::optional<size_t> event_time;
   // The session's, or else the table's. Nothing if neither has one.
@@ -57,6 +63,11 @@ class Execution {
   // The client asks for more rows after a pause of its own, so statement_timeout counts from here. Throws if
   // the user may no longer have them, which goes for those that next() has given and are unsent too.
   virtual Task<> resume();
+  // Before the first next(): no more rows than this will be asked for, so it may leave out the others.
+  virtual void limit_rows(uint64_t /*rows*/) {}
+  // Runs `work`, such as the formatting of its rows, on a worker and in its user's turn. It must capture by
+  // value. Several calls may be under way.
+  virtual Task<> run_job(Runtime& runtime, std::function<void()> work);
 
   // When statement_timeout ends a COPY FROM. The caller's own waits for its data count too.
   virtual std::optional<Instant> deadline() const { return std::nullopt; }

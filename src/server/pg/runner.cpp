@@ -4,6 +4,7 @@
 #include "query/parse/errors.h"
 #include "query/settings.h"
 #include "server/encode_rows.h"
+#include "server/parquet_export.h"
 #include "server/record_stream.h"
 
 namespace millrace::server::pg {
@@ -13,6 +14,7 @@ using query::Execution;
 
 format::Syntax syntax_of(query::CopyOptions::Format format) {
   if (format == query::CopyOptions::Format::kCsv) return format::Syntax::kCopyCsv;
+  if (format == query::CopyOptions::Format::kParquet) return format::Syntax::kParquet;
   return format == query::CopyOptions::Format::kText ? format::Syntax::kCopyText
                                                      : format::Syntax::kCopyBinary;
 }
@@ -50,6 +52,10 @@ Task<> Runner::run(Portal& portal, size_t rows_max) {
     if (execution.kind() == Execution::Kind::kCopyIn) {
       co_await receive_rows(execution);
       portal.ended = true;
+    } else if (execution.kind() == Execution::Kind::kCopyOut &&
+               execution.copy_options().format == query::CopyOptions::Format::kParquet) {
+      co_await send_parquet(execution);
+      portal.ended = true;
     } else {
       co_await send_rows(portal,
                          rows_max > 0 && execution.kind() == Execution::Kind::kRows ? rows_max : SIZE_MAX);
@@ -78,18 +84,33 @@ Task<> Runner::send_rows(Portal& portal, size_t rows_max) {
     if (portal.unsent.rows == 0) portal.unsent = (co_await guarded(execution.next())).value_or(Batch());
     if (rows_max < portal.unsent.rows && !portal.memory_of_rows)
       portal.memory_of_rows = session_.memory().hold_unread(portal.unsent.memory_bytes());
-    const size_t count = std::min(rows_max, rows_to_encode(portal.unsent));
+    const size_t count = std::min(rows_max, rows_to_encode(runtime_, portal.unsent, portal.rows_sent));
     const size_t written_at = out.size();
     portal.ended = count == 0;
     if (portal.ended) {
       encoder->write_end(out);
     } else {
-      co_await encode_rows(runtime_, encoder, portal.take(count), out);
+      co_await encode_rows(runtime_, execution, encoder, portal.take(count), out);
       rows_max -= count;
     }
     if (first) encoder->join_binary_header(out, written_at);
     if (wire_.should_flush()) co_await wire_.flush();
   }
+}
+
+Task<> Runner::send_parquet(Execution& copy) {
+  ParquetExport file(runtime_, queries_, session_, copy.columns(),
+                     std::bind_front(&Runner::send_copy_data, this));
+  write_copy_response(wire_.out(), 'H', copy);
+  while (std::optional<Batch> batch = co_await guarded(copy.next())) co_await file.write(std::move(*batch));
+  co_await file.finish();
+  wire_.send('c');
+}
+
+Task<> Runner::send_copy_data(std::string_view bytes) {
+  throw_if_cancelled();
+  wire_.send('d').bytes(bytes);
+  if (wire_.should_flush()) co_await wire_.flush();
 }
 
 Task<> Runner::receive_rows(Execution& copy) {
@@ -103,6 +124,7 @@ Task<> Runner::receive_rows(Execution& copy) {
        .dialect = {given.header, given.delimiter, given.quote, given.escape, given.null_text},
        .schema = copy.columns(),
        .rules = given.rules,
+       .open_column = given.open_column,
        .key = given.key,
        .event_time = given.event_time,
        .values = query::format_options(given.zone.value_or("UTC"), session_.show("DateStyle")),
@@ -110,6 +132,7 @@ Task<> Runner::receive_rows(Execution& copy) {
        .conventions = {.repeated_hour = given.repeated_hour.transform(format::parse_hour_pass)
                                             .value_or(format::HourPass::kUnstated)},
        .keep_invalid = session_.sets_invalid_aside(),
+       .picks_fields = given.picks_fields,
        .make_spool_file = spool_files_of(queries_)},
       [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); },
       [&] { return copy.note_wait(); });
