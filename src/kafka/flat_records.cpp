@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "format/print.h"
+#include "format/readers/cells.h"
 #include "kafka/schemas/values.h"
 
 namespace millrace::kafka {
@@ -48,6 +49,20 @@ bool convert_by_text(const Scalar& value, Type type, Cell& cell) try {
     cell = cell_of(type.id == TypeId::kReal ? format::parse_real(text.view())
                                             : format::parse_double(text.view()));
   }
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+// Only the usual spelling, with an offset, since no option bears on that.
+bool convert_time(std::string_view text, Cell& cell) try {
+  constexpr size_t kSecondsEnd = 19;
+  const std::optional<int64_t> micros = format::parse_iso_timestamp(text, absl::UTCTimeZone());
+  if (!micros) return false;
+  cell = {static_cast<uint64_t>(*micros)};
+  if (text.back() == 'Z') return true;
+  if (text[10] != 'T' || text.find_first_of("+-", kSecondsEnd) == std::string_view::npos) return false;
+  format::refuse_span_of_time(text, {});
   return true;
 } catch (const Error&) {
   return false;
@@ -139,6 +154,7 @@ bool FlatRecords::convert(const Scalar& value, const Target& target, Cell& cell)
     case Kind::kDate:
       return take_if(TypeId::kDate);
     case Kind::kText:
+      if (target.type.id == TypeId::kTimestamp) return convert_time(value.bytes, cell);
       cell = {.text = value.bytes};
       return target.type.id == TypeId::kText && value.bytes.size() <= target.text_bytes_max &&
              is_plain_text(value.bytes);

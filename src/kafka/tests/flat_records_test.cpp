@@ -36,6 +36,11 @@ class Values {
   std::string text() {
     return std::array{""s, "ok"s, "12"s, "a\"\\\n"s, "größer"s, "\xff"s, "a\0"s, "abcd "s}[below(8)];
   }
+  std::string time() {
+    constexpr std::array kOffsets{"Z", "", "+02", "+05:30", "-05:00", "-10:15", "-13:00", " "};
+    return fmt::format("2027-03-28{}10:00:00{}{}", "T "[below(2)], below(2) == 0 ? "" : ".25",
+                       kOffsets[below(kOffsets.size())]);
+  }
   // Most are left whole.
   std::string damaged(std::string body) {
     if (below(8) == 0 && !body.empty()) body[below(body.size())] = static_cast<char>(random_());
@@ -91,6 +96,7 @@ TEST(FlatRecords, AvroGivesWhatItsJsonWould) {
       {R"("float")", [&] { return bytes_of(static_cast<float>(std::min(values.number(), 1e30))); }},
       {R"("double")", [&] { return bytes_of(values.number()); }},
       {R"("string")", [&] { return counted(values.text()); }},
+      {R"("string")", [&] { return counted(values.time()); }},
       {R"({"type": "enum", "name": "e", "symbols": ["a", "b"]})", [&] { return zigzag(values.below(3)); }},
       {R"({"type": "int", "logicalType": "date"})", integer},
       {R"({"type": "long", "logicalType": "timestamp-millis"})", integer},
