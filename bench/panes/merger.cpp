@@ -88,7 +88,7 @@ class Merged {
     }
     {
       const Stopwatch watch(figures["ns merging"]);
-      panes_.apply({.kind = Edit::Kind::kRefresh, .sealed = {kStart, before}, .added = std::move(parts)}, 0,
+      panes_.apply({.kind = Edit::Kind::kOpen, .sealed = {kStart, before}, .added = std::move(parts)}, 0,
                    true);
     }
     if (seal > before) seal_through(seal);

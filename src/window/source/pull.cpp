@@ -22,6 +22,22 @@ void give_up_largest(std::span<PanesFound> sets) {
   *std::ranges::max_element(sets, {}, &PanesFound::bytes) = {.is_too_much = true};
 }
 
+Cut narrowed(const Cut& cut, std::span<const PartitionId> partitions) {
+  Cut some;
+  some.reserve(partitions.size());
+  for (const PartitionId id : partitions) {
+    if (const auto place = cut.find(id); place != cut.end()) some.insert(some.end(), *place);
+  }
+  return some;
+}
+
+OpenWanted narrowed(const OpenWanted& open, std::span<const PartitionId> partitions) {
+  OpenWanted some{.slice = open.slice};
+  for (const auto& [range, cut] : open.held) some.held.push_back({range, narrowed(cut, partitions)});
+  if (open.tail) some.tail = {open.tail->from, narrowed(open.tail->after, partitions)};
+  return some;
+}
+
 // Collects one answer for each partition of a pull.
 class Collector {
  public:
@@ -69,7 +85,7 @@ class Collector {
       if (std::ranges::binary_search(asked, id) || (from_ == From::kLeaders && table->is_held_by(node, id)))
         message.partitions.push_back(id);
     }
-    for (const auto& [set, range, receipts, is_unprivileged, held, changes] : request_.sets) {
+    for (const auto& [set, range, is_unprivileged, held, changes, open] : request_.sets) {
       const bool is_new = request_.terms.purpose == PullTerms::Purpose::kOnce;
       PanesWanted& wanted = message.sets.emplace_back(set->id, is_new ? set->encoded : Bytes(), range);
       wanted.is_unprivileged = is_unprivileged;
@@ -79,9 +95,7 @@ class Collector {
         if (const auto position = held.positions.find(id); position != held.positions.end())
           wanted.held.positions.insert(*position);
       }
-      std::ranges::copy_if(receipts, std::back_inserter(wanted.receipts), [&](const Receipt& receipt) {
-        return std::ranges::binary_search(message.partitions, receipt.partition);
-      });
+      if (open) wanted.open = narrowed(*open, message.partitions);
     }
     return message;
   }
@@ -132,6 +146,7 @@ class Collector {
     pulled_.partitions += reply.served.size();
     pulled_.cutoff = std::max(pulled_.cutoff, reply.cutoff);
     pulled_.is_consistent &= reply.is_consistent;
+    pulled_.cut.merge(reply.cut);
     for (size_t i = 0; i < reply.sets.size(); ++i) pulled_.sets.at(i).add(std::move(reply.sets[i]));
     charge_.set(bytes_of(pulled_.sets));
     if (!charge_.is_excessive()) return;
@@ -153,19 +168,10 @@ void count_arrival(Metrics& metrics, std::string_view how, const Pulled& pulled)
   for (const PanesFound& found : pulled.sets) {
     for (const PackedPane& pane : found.panes) cells += pane.cell_count;
     for (const PackedPane& pane : found.changes.deltas) cells += pane.cell_count;
+    for (const PackedPane& pane : found.open.tail) cells += pane.cell_count;
   }
   metrics[fmt::format("window_cells_{}_total", how)] += cells;
   metrics[fmt::format("window_bytes_{}_total", how)] += bytes_of(pulled.sets);
-}
-
-Task<Pulled> pull_once(const Context& context, const Pull& request, std::vector<PartitionId> partitions,
-                       Duration patience) {
-  const bool is_flat = context.router.branches(*context.router.table(request.terms.table)).is_flat();
-  Collector collector(context, request, std::move(partitions),
-                      is_flat ? Collector::From::kLeaders : Collector::From::kGatherers);
-  Pulled pulled = co_await collector.collect(patience);
-  count_arrival(context.runtime.metrics(), "merged", pulled);
-  co_return pulled;
 }
 
 }  // namespace
@@ -199,28 +205,11 @@ void fit_in_message(std::span<PanesFound> sets) {
 
 Task<Pulled> pull(const Context& context, Pull request, std::vector<PartitionId> partitions,
                   Duration patience) {
-  Pulled pulled = co_await pull_once(context, request, partitions, patience);
-  const auto is_mixed = [&](size_t set) {
-    const uint32_t honoured = pulled.sets[set].receipts_honoured;
-    return honoured > 0 && honoured < request.sets[set].receipts.size();
-  };
-  std::vector<size_t> mixed;
-  Pull whole{request.terms};
-  for (size_t set = 0; set < request.sets.size(); ++set) {
-    if (!is_mixed(set)) continue;
-    mixed.push_back(set);
-    whole.sets.emplace_back(request.sets[set]).receipts.clear();
-  }
-  if (mixed.empty()) co_return pulled;
-
-  // What one leader sent before cannot be taken out of the sum, so all send theirs again, from memory.
-  ++context.runtime.metrics()["window_panes_pulled_again_total"];
-  Pulled again = co_await pull_once(context, whole, without(partitions, pulled.missing), patience);
-  for (size_t i = 0; i < mixed.size(); ++i) pulled.sets[mixed[i]] = std::move(again.sets[i]);
-  pulled.missing.insert(pulled.missing.end(), again.missing.begin(), again.missing.end());
-  std::ranges::sort(pulled.missing);
-  pulled.cutoff = std::max(pulled.cutoff, again.cutoff);
-  pulled.is_consistent &= again.is_consistent;
+  const bool is_flat = context.router.branches(*context.router.table(request.terms.table)).is_flat();
+  Collector collector(context, request, std::move(partitions),
+                      is_flat ? Collector::From::kLeaders : Collector::From::kGatherers);
+  Pulled pulled = co_await collector.collect(patience);
+  count_arrival(context.runtime.metrics(), "merged", pulled);
   co_return pulled;
 }
 
@@ -235,7 +224,7 @@ Task<PullPanes::Reply> gather(const Context& context, Pull request, std::vector<
       context.runtime, request.terms.priority, [request, sets = std::move(pulled.sets)]() mutable {
         for (size_t i = 0; i < sets.size(); ++i) {
           for (std::vector<PackedPane>* panes :
-               {&sets[i].panes, &sets[i].changes.deltas, &sets[i].changes.removed}) {
+               {&sets[i].panes, &sets[i].changes.deltas, &sets[i].changes.removed, &sets[i].open.tail}) {
             if (panes->size() > 1) *panes = combined(request.sets[i].set, *panes);
           }
         }
@@ -245,7 +234,8 @@ Task<PullPanes::Reply> gather(const Context& context, Pull request, std::vector<
   co_return {.served = without(partitions, pulled.missing),
              .sets = std::move(sets),
              .cutoff = pulled.cutoff,
-             .is_consistent = pulled.is_consistent};
+             .is_consistent = pulled.is_consistent,
+             .cut = std::move(pulled.cut)};
 }
 
 }  // namespace millrace::window
