@@ -5,7 +5,7 @@
 On six nodes the write path of `grid` has no large item left. On 80 it costs three times as much, and one event loop limits a burst.
 This entry has the measurements and the prototypes. None of the prototypes was merged.
 
-All figures are single runs of 0.5.1 (0faa8a98), with nodes and load on eight cores of a busy 2.8 GHz Xeon. `grid` cost 1,176 ns a record there, against 760 on an idle EPYC, so trust only ratios.
+Apart from the lone `INSERT`'s, all figures are single runs of 0.5.1 (0faa8a98), with nodes and load on eight cores of a busy 2.8 GHz Xeon. `grid` cost 1,176 ns a record there, against 760 on an idle EPYC, so trust only ratios.
 
 ## The roofline
 
@@ -56,6 +56,12 @@ These runs had three nodes and ten views, and lasted 11 to 14 s.
 | 18 partitions, spread from the start | 7.5 | 7.1 | Each loop was two thirds busy |
 
 So spreading leaders gains far more than threads do, and at no price.
+
+## A lone INSERT
+
+The aim was that an `INSERT` of 1,000 rows, with nothing else running, costs at most three times `millrace feed`. **It costs 7.7 times:** 3,842 ns a record against 501, on three nodes.
+Of that, the loops take 2,467, the logs 658 and parsing 506. Each commit touches 54 replicas, and makes 16 messages, 9 Raft envelopes and 3.5 syncs, among them the catalog's for the table's clock.
+The kernel's sends, wake-ups and syncs for those come to about 1,600 ns a record, which is already over the aim. Nothing was changed. Only fewer replicas and rounds for each commit would reach it.
 
 ## Options that were not built
 

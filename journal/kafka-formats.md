@@ -49,4 +49,30 @@ Each is one run beside other work, and the first was under `perf`. So only the t
 The tuning searches `jsonb` 16 bytes at a time, normalises it with fewer copies and checks, and keeps a timestamp's checksum. Its parts were not timed apart.
 About half of JSON's cost is librdkafka's, with its locks and its clock. A live reader pays that twice.
 
+## A shortcut for flat messages
+
+Printing and parsing again took a third of Avro's cost, and half of Protobuf's. So a message whose fields are all single values now goes straight into columns.
+The loader's rules are still written once, since the shortcut only takes what it can tell gives the same record, and leaves the rest to JSON. A test and a fuzzer compare the two ways.
+
+Two million records of ten columns, into three nodes with 60 views, in ns a record. The ranges are of two or three alternating runs on a busy host.
+
+| | before | after |
+|---|--:|--:|
+| Decoding Avro | 466 to 583 | 229 to 324 |
+| Decoding Protobuf | 1,837 to 1,843 | 351, in one run |
+| The readers' and librdkafka's threads, for Avro | 841 to 1,086 | 715 to 955 |
+| All, for Avro | 1,853 to 2,375 | 1,604 to 2,086 |
+| All, for Protobuf | 3,455 to 3,695 | 1,894 |
+| All, for `millrace feed` | 462 | 483 |
+
+The first version gained nothing for this Protobuf schema, whose time is a string. The shortcut now takes the usual spelling of a time with an offset.
+
+**The threads were meant to cost far less, and do not.** A poll no longer builds a whole `Message` for each value, and prefetches the values, which took its own code and its checksum from about 250 ns to 90.
+The rest is librdkafka's: an allocation, several locks and a reading of the clock for each message.
+
+| option | why not |
+|---|---|
+| Consume by callback, which takes the whole queue under one lock | The fetchers would see an empty queue, so memory would no longer be bounded by it |
+| Our own client for fetches | It would have to repeat TLS, SASL, the compressions and aborted transactions |
+
 No broker was to be had from Debian or conda-forge, so none of this has run against Kafka itself.
