@@ -83,9 +83,9 @@ TEST_F(GroupCommitTest, ABeatWaitsBrieflyForRowsThatAreOnTheirWay) {
   flood();
   std::shared_ptr<void> delay = group_commit.delay_beat();
   EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000)), 48ms);
-  world.run_for(16ms);
-  const auto end_delay = [&] { world.schedule(33ms, [&] { delay.reset(); }); };
-  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000, end_delay)), 33ms);
+  // The next is due 16 ms later.
+  const auto end_delay = [&] { world.schedule(17ms, [&] { delay.reset(); }); };
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000, end_delay)), 17ms);
 }
 
 }  // namespace
