@@ -27,6 +27,8 @@ std::string bytes_of(auto value) { return {reinterpret_cast<const char*>(&value)
 // Values near the limits of the columns' types.
 class Values {
  public:
+  explicit Values(uint64_t seed = 1) : random_(seed) {}
+
   int64_t integer() { return static_cast<int64_t>(random_()) >> below(64); }
   double number() {
     constexpr double kSpecial[] = {0.0, -0.0, NAN, INFINITY, 0.0005, 999999.9995, 1e300, 5e-324};
@@ -50,7 +52,7 @@ class Values {
   size_t below(size_t end) { return random_() % end; }
 
  private:
-  std::mt19937_64 random_{1};
+  std::mt19937_64 random_;
 };
 
 // Tries messages on tables that have a column of each type for their field `v`. Returns how many were flat.

@@ -57,6 +57,7 @@ class JoinFinder {
 
   bool follow(const Project& project) {
     std::vector<std::optional<Origin>> origins;
+    origins.reserve(project.values.size());
     for (const Expr& value : project.values)
       origins.push_back(value.is_column() ? origins_[value.index] : std::nullopt);
     origins_ = std::move(origins);
@@ -167,6 +168,7 @@ struct WantedSeries::Search {
     rows_earned += records * kRowsPerRecord;
     if (rows_earned < test.rows_held()) return;
     std::vector<partition::DimensionColumn> columns;
+    columns.reserve(test.lookup->columns.size() + test.keys.size());
     for (size_t i = 0; i < test.lookup->columns.size(); ++i)
       columns.push_back({test.lookup->columns[i], test.lookup->types[i]});
     const Rows keys = row_range(columns.size(), columns.size() + test.keys.size());
