@@ -296,9 +296,7 @@ class AsOfTest : public StatementTest {
 };
 
 TEST_F(AsOfTest, AFilterOnADimensionSparesLookupsAndChangesNoAnswer) {
-  run(
-      {"CREATE TABLE towns (name text, since timestamptz, town int, PRIMARY KEY (name, since)) WITH "
-       "(valid_from = since)",
+  run({"CREATE TABLE towns (name text, t timestamptz, town int, PRIMARY KEY (name, t)) WITH (valid_from = t)",
        "INSERT INTO towns SELECT 'owner ' || m, '2000-01-01Z', m % 20 FROM generate_series(0, 90) m",
        fmt::format("INSERT INTO towns VALUES ('owner 8', {0}, 7), ('owner 7', {0}, 8)", at(2)),
        fmt::format("INSERT INTO owners SELECT m, {}, 'owner ' || m % 9 FROM generate_series(1, 300) m",
