@@ -40,7 +40,11 @@ Interval checked_interval(int64_t months, int64_t days, Int128 micros) {
   return value;
 }
 
-int days_in_month(absl::CivilMonth month) { return (absl::CivilDay(month + 1) - 1).day(); }
+int days_in_month(absl::CivilMonth month) {
+  constexpr std::array kDays{31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31};
+  const bool is_leap = month.year() % 4 == 0 && (month.year() % 100 != 0 || month.year() % 400 == 0);
+  return month.month() == 2 && is_leap ? 29 : kDays[month.month() - 1];
+}
 
 Zone::Zone(std::string_view name) : rules_(format::find_zone(name)) {
   absl::TimeZone::CivilTransition first;

@@ -23,7 +23,7 @@ Interval sum(Interval a, Interval b) {
 LocalTimestamp add_months(LocalTimestamp time, int32_t months) {
   const absl::CivilDay day = civil(date_of(time));
   const absl::CivilMonth month = absl::CivilMonth(day) + months;
-  const absl::CivilDay moved = absl::CivilDay(month) + (std::min(day.day(), days_in_month(month)) - 1);
+  const absl::CivilDay moved(month.year(), month.month(), std::min(day.day(), days_in_month(month)));
   return checked_local(Int128{moved - kEpochDay} * kMicrosPerDay + time_of_day(time));
 }
 

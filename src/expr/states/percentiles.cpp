@@ -87,6 +87,7 @@ class Percentiles final : public Cells {
   void merge(const Cells& from, const Mapping& mapping, Direction) override {
     const auto& other = static_cast<const Percentiles&>(from);
     if (mapping.count == 0) return;
+    may_count_ &= other.may_count_;
     Rows targets(other.size_, GroupTable::kNoGroup);
     mapping.for_each([&](size_t to, size_t source) { targets[source] = static_cast<uint32_t>(to); });
     for (Batch pairs : {other.listed_.view(), other.counted()}) {
@@ -115,6 +116,7 @@ class Percentiles final : public Cells {
                            : types == types_);
     check_saved(std::ranges::all_of(group_ids(saved), [&](uint32_t group) { return group < size_; }));
     has_counts ? count(saved) : listed_.append(saved);
+    may_count_ = listed_.size() < kListedMax;
   }
 
   Column finish() const override {

@@ -15,8 +15,9 @@ namespace millrace::query {
 inline constexpr size_t kStepRows = 8192;
 
 // A table with so many groups still fits a core's own cache. It is less for a query that has little memory.
+// One more block of rows must not make the table double.
 inline size_t cached_groups_max(const QueryMemory& memory) {
-  return std::clamp<size_t>(memory.work_bytes() >> 12, 16, size_t{1} << 15);
+  return std::clamp<size_t>(memory.work_bytes() >> 12, 16, 27'000);
 }
 
 // Rows of a batch. A filter passes on its choice, so that only the columns still needed are copied.
