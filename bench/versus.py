@@ -19,6 +19,7 @@ from questions import functions, tables
 from scans import HERE, Millrace, running
 
 SUITES = {"orders": [tables.ORDERS, tables.PRODUCTS], "functions": [tables.SAMPLES]}
+HEADER = "Milliseconds of processor time.\n\n| question | Millrace | DuckDB | ratio |\n|---|--:|--:|--:|"
 SECONDS_MIN = 0.2  # A quicker question is repeated, since measuring takes some time itself.
 
 
@@ -74,7 +75,8 @@ def duckdb_seconds(duck: Any, query: str, times: int) -> float:
     return (time.process_time() - before) / times
 
 
-def compare(options: argparse.Namespace, millrace: Millrace, duck: Any, ours: str, theirs: str) -> list[float]:
+def compare(options: argparse.Namespace, millrace: Millrace, duck: Any,
+            ours: str, theirs: str) -> list[float]:
     """Each one's least processor time."""
     first, answer = millrace.run(ours + ";"), duck.execute(theirs).fetchall()
     # The functions' meanings differ in details, so the tests compare those with PostgreSQL instead.
@@ -97,17 +99,18 @@ def main() -> None:
             if (table.name,) not in duck.execute("SHOW TABLES").fetchall():
                 load(options, millrace, duck, table)
         millrace.await_merges()
-        print("Milliseconds of processor time.\n\n| question | Millrace | DuckDB | ratio |\n|---|--:|--:|--:|")
+        print(HEADER)
         for name, ours, theirs in questions_of(options.suite):
             if not re.search(options.only, name):
                 continue
             try:
-                seconds = compare(options, millrace, duck, ours, theirs)
+                here, there = compare(options, millrace, duck, ours, theirs)
             except (subprocess.CalledProcessError, duckdb.Error) as refusal:
-                print(f"| {name} | refused by {'DuckDB' if isinstance(refusal, duckdb.Error) else 'Millrace'} |")
+                refuser = "DuckDB" if isinstance(refusal, duckdb.Error) else "Millrace"
+                print(f"| {name} | refused by {refuser} |")
                 continue
-            ratios.append(seconds[0] / seconds[1])
-            print(f"| {name} | {seconds[0] * 1000:.1f} | {seconds[1] * 1000:.1f} | {ratios[-1]:.2f} |", flush=True)
+            ratios.append(here / there)
+            print(f"| {name} | {here * 1000:.1f} | {there * 1000:.1f} | {ratios[-1]:.2f} |", flush=True)
     print(f"\nThe ratios' geometric mean is {statistics.geometric_mean(ratios):.2f}, and",
           f"{sum(ratio > 4 for ratio in ratios)} of {len(ratios)} are over 4.")
 

@@ -7,4 +7,7 @@
 - **Cost.** A join's small side is read again for each restated window, and for each final that had revisions.
 - **Test.** `views/test_sql_subscription_filters.py`.
 
-The first fix stopped at any `LIMIT`, `OFFSET` or `DISTINCT`, so a condition behind one still hid such a row. `LIMIT ALL` and `OFFSET 0` are now ignored, and a condition on an aggregate behind `DISTINCT` or another `OFFSET` is refused. Behind a `LIMIT` that ends, the rows are a table, as the manual has always said.
+The first fix stopped at any `LIMIT`, `OFFSET` or `DISTINCT`, so a condition behind one still hid such a row. `LIMIT ALL` and `OFFSET 0` are now ignored, and a condition on an aggregate behind `DISTINCT` or another `OFFSET` is refused.
+
+That still left a condition behind a `LIMIT` that ends, and one on a key behind any of them, which dropped the row that tells of an emptied window. Under `all` and `changes`, every condition or inner join
+on the view's columns is now refused there, unless an aggregate, a sort or a window function has made a table of the messages. Moving the condition ahead of the `LIMIT` would change which rows it counts.

@@ -1,0 +1,45 @@
+# Users share a node's workers
+
+## The problem
+
+An operator's query of 6 ms took 3.7 s beside one analyst's four reports, and 32 s beside sixteen. Long queries' jobs took turns by their number and not
+by their time, and a short query's jobs joined the workers' queue behind whatever was in it.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Settings for each user: priorities, limits, pools | The default must be right without them. They can be added at `Admission::run_job`, which sees every job's user and time |
+| Estimate a query's cost from its plan | Indexes, summaries and cutoffs make sizes say little |
+| One queue in order of each user's time | A short query still waits for a job to end at each of its steps, and for a slow expression's whole job |
+| That queue twice: for a query's first 20 ms, and for the rest, each with threads of its own | Built. The kernel runs a newly woken thread at once |
+
+A job now ends after 5 ms by the clock, and no longer after 20 ms of processor time. One that is slow or stuck loses its place in the queue after 25 or 300 ms.
+
+## What it gained
+
+Three nodes shared four cores of a busy machine, with 38M readings.
+
+| | before | after |
+|---|--:|--:|
+| A query of 5 to 9 ms, beside another user's 16 reports | 32 s | Median 16 ms, and at most 42 in 40 runs |
+| The same, by the reports' own user | | Median 20 ms |
+| A query of 75 ms, beside them | | 140 to 190 ms, which is its half |
+| `COPY` of 12.7M records, now formatted by up to 8 jobs | 7.6 s | 2.6 s |
+
+The figures before are from another run, on more records.
+
+## Point reads are no faster
+
+The aim was 10,000 a second through one node. They stayed at 2,600 to 3,100, on those shared cores. The client's node's loop is the limit, and its profile is flat:
+
+| part of the loop's time | share |
+|---|--:|
+| Parsing, and freeing the tree. Two thirds of it is libpg_query's way through Protobuf, whose node has 240 fields | 19% |
+| System calls, mostly to send | 19% |
+| Planning, dispatching and sorting the one row | 14% |
+| Binding | 5% |
+| Looking up settings | 3% |
+
+The rest is messages, timers, and the node's own third of the scans. A cache of parse trees by a statement's shape would save a fifth at most, and was not built.
+Three times the rate needs sessions on several threads, or a route for point reads that passes the planner by. Until then, clients can spread over the nodes.
