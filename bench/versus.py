@@ -15,9 +15,10 @@ from typing import Any
 
 import duckdb
 
+from local_nodes import Millrace, running
 from questions import functions, tables
-from scans import HERE, Millrace, running
 
+HERE = Path(__file__).resolve().parent
 SUITES = {"orders": [tables.ORDERS, tables.PRODUCTS], "functions": [tables.SAMPLES]}
 HEADER = "Milliseconds of processor time.\n\n| question | Millrace | DuckDB | ratio |\n|---|--:|--:|--:|"
 SECONDS_MIN = 0.2  # A quicker question is repeated, since measuring takes some time itself.

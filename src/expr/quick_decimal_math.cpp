@@ -39,7 +39,8 @@ const std::array<TwoDoubles, kSteps>& steps() {
     for (int step = 0; step < kSteps; ++step) {
       const TwoDoubles exponent = kLn2 * TwoDoubles{static_cast<double>(step) / kSteps};
       table[step] = {1};
-      for (double n = 28; n >= 1; --n) table[step] = TwoDoubles{1} + table[step] * exponent / TwoDoubles{n};
+      for (int n = 28; n >= 1; --n)
+        table[step] = TwoDoubles{1} + table[step] * exponent / TwoDoubles{static_cast<double>(n)};
     }
     return table;
   }();

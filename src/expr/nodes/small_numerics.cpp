@@ -222,6 +222,7 @@ class SmallNumericNode final : public Node {
     note_work(32 * batch.rows);
     Workspace workspace;
     std::vector<Operand> operands;
+    operands.reserve(args_.size());
     for (const NodePtr& arg : args_) operands.push_back(arg->operand(batch));
     std::optional<Column> result = try_step(operands, batch.rows);
     if (!result) {

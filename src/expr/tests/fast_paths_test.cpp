@@ -35,7 +35,7 @@ class FastPaths : public testing::Test {
     return column.view();
   }
 
-  std::mt19937_64 random_{1};
+  std::mt19937_64 random_{1};  // NOLINT(bugprone-random-generator-seed)
 };
 
 TEST_F(FastPaths, LikeFindsWhatARegularExpressionDoes) {

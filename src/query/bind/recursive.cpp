@@ -121,6 +121,7 @@ Query bind_recursive(Level& level, const PgQuery__CommonTableExpr& named) {
   OpenQuery first = bind_select(binder, &inner, *select.larg);
   // A numeric may gain digits with each step.
   std::vector<Type> types;
+  types.reserve(first.values.size());
   for (const Expr& value : first.values) types.push_back({value.type.id});
   Query start = std::move(first).close(types, level.context());
   Query rows{Plan(latest, start.columns()), start.names};

@@ -75,6 +75,7 @@ std::optional<Join> join_on_rows(const Join& join, uint32_t width, const Cut& cu
   const auto may_fail = [](const Expr& term) { return expr::can_fail(term); };
   if (is_large(cut.rows) || std::ranges::none_of(cut.correlated, is_key)) return std::nullopt;
   std::vector<Expr> terms;
+  terms.reserve(cut.correlated.size());
   for (const Expr& term : cut.correlated) terms.push_back(on_join(join, width, term));
   if (std::ranges::any_of(terms, may_fail)) terms.insert(terms.begin(), join.guard);
   return Join{.right = cut.rows,

@@ -305,6 +305,16 @@ TEST(Summary, SparesTheRecordsExceptWhereTheyChanged) {
     EXPECT_LT(records_read(query), all / 4) << query;
 }
 
+TEST(Summary, RulesOutOnlyBlocksThatLackTheValue) {
+  Meters meters(3);
+  meters.run(
+      "UPDATE t SET site = 'west' WHERE id = 3 AND ts BETWEEN '2025-04-05 14:10Z' AND '2025-04-05 14:20Z'");
+  for (const std::string_view values : {"'north'", "'south'", "'east', 'west'", "'none'"}) {
+    const std::string query = fmt::format("SELECT id, ts FROM t WHERE {{}} IN ({})", values);
+    EXPECT_EQ(meters.answer(query, "site"), meters.answer(query, "site || ''")) << values;
+  }
+}
+
 TEST(Summary, ServesNoHourInWhichATimeKeyChanges) {
   Meters meters(1);
   for (const std::string_view zone : kZones) {

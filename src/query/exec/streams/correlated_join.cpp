@@ -134,8 +134,9 @@ class CorrelatedJoin : public Stream {
     if (!unnumbered_.empty()) {
       left = std::move(unnumbered_.front());
       unnumbered_.pop_front();
-    } else if (input_ && !(left = co_await input_->next())) {
-      input_.reset();
+    } else if (input_) {
+      left = co_await input_->next();
+      if (!left) input_.reset();
     }
     co_return left;
   }
