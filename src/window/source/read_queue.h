@@ -14,13 +14,13 @@
 
 #include <list>
 
-#include "window/source/cache.h"
+#include "window/source/pane_source.h"
 
 namespace millrace::window {
 
 class ReadQueue {
  public:
-  using Known = PaneCache::Known;
+  using Known = KnownSet;
   // Answers any pull. That takes one scan for all the sets of a reader's.
   using Source = std::function<Task<PullPanes::Reply>(PullPanes, std::vector<Known>)>;
 
