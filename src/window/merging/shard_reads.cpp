@@ -39,6 +39,9 @@ Readiness ShardRead::readiness(PullPlanner& planner, const PullPlanner::Moment& 
   const partition::ClockState& marks = moment.clock.marks;
   const PaneSet& set = *holding.panes->set;
   const Windows& windows = binding->view->windows;
+  // The table would take far more processor time than the set was suspended to save.
+  if (planner.phase(set.id) == PullPlanner::Phase::kPaused && request.is_for_subscriber)
+    return Readiness::kNotYet;
   if (const auto phase = planner.phase(set.id);
       phase == PullPlanner::Phase::kSuspended || phase == PullPlanner::Phase::kPaused)
     return Readiness::kNoPanes;

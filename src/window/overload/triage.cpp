@@ -13,7 +13,10 @@ constexpr double kUsedMin = 0.05;
 constexpr double kOverloadedFrom = 0.9;
 constexpr double kKept = 0.7;
 constexpr double kResumedUpTo = 0.55;
-constexpr int kSecondsBeforeSuspending = 3;
+// Suspending a set costs every node more work afterwards. So if the need would fit the node's processors, the
+// shortage first has time to pass, and the node has time to hand over some of its partitions.
+constexpr int kSecondsBeforeSuspending = 30;
+constexpr int kSecondsIfHopeless = 3;
 constexpr Duration kResumeAfter = 10s;
 // Sets that resume together share the scans by which they catch up.
 constexpr Duration kResumeEvery = 5s;
@@ -34,12 +37,14 @@ std::vector<Triage::Key> Triage::judge(Instant now, std::span<const Load> loads)
   std::vector<Load> behind;
   double needed = 0;
   double used = 0;
+  double needed_for_finals = 0;
   double used_by_others = 0;
   for (const Load& load : loads) {
     if (load.is_suspended) continue;
     (load.is_behind ? used : used_by_others) += load.used;
     if (!load.is_behind) continue;
     needed += load.needed + load.used_for_revisions;
+    needed_for_finals += load.needed;
     behind.push_back(load);
   }
   if (needed <= std::max(kModestNeed, kOverloadedFrom * used)) {
@@ -54,7 +59,8 @@ std::vector<Triage::Key> Triage::judge(Instant now, std::span<const Load> loads)
   if (overload_.used + overload_.used_by_others < kUsedMin * overload_.seconds) return {};
   note_overload(now);
   for (const Load& load : behind) without_revisions_.insert(load.set.first);
-  if (overload_.seconds < kSecondsBeforeSuspending) return {};
+  const bool is_hopeless = needed_for_finals > static_cast<double>(workers_);
+  if (overload_.seconds < (is_hopeless ? kSecondsIfHopeless : kSecondsBeforeSuspending)) return {};
   return choose(std::move(behind));
 }
 

@@ -3,7 +3,8 @@
 //
 // Sets are *overloaded* if they are behind, and also need about all that they get. After a stall or a
 // failover they are behind too, but get more than they need. The node first asks for revisions to be dropped,
-// and then for the dearest of those sets to be suspended. It lets a set resume only when its need fits, with
+// and then for the dearest of those sets to be suspended: soon if they need more than the whole node, and
+// otherwise only if that lasts. It lets a set resume only when its need fits, with
 // room to spare, in what the sets got then.
 #pragma once
 

@@ -16,10 +16,6 @@ constexpr Duration kSealSlowAfter = 750ms;
 // Slower feeds would not help a slow set's seal that has taken this long.
 constexpr Duration kSealStuckAfter = 30s;
 
-bool has_tail(const PullPanes& request) {
-  return std::ranges::any_of(request.sets, [](const PanesWanted& set) { return set.open && set.open->tail; });
-}
-
 }  // namespace
 
 std::optional<Timestamp> end_of_slices(std::span<const PanesWanted> sets) {

@@ -105,10 +105,7 @@ class Job {
     Scan::Cost noted;
   };
 
-  Priority priority() const {
-    return pace_.gives_way && pace_.gives_way() ? std::max(pace_.priority, Priority::kRevision)
-                                                : pace_.priority;
-  }
+  Priority priority() const { return pace_.step_priority ? pace_.step_priority() : pace_.priority; }
 
   Task<> pack_all() {
     std::vector<Target> left = std::exchange(fillers_, {});

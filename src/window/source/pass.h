@@ -42,8 +42,8 @@ struct Pace {
   size_t workers;  // The most that one scan is split among.
   bool is_apart;   // Whether the passes may take any time.
   Growth& growth;
-  // Asked before each step, which then runs behind those of finals. It may be empty.
-  std::function<bool()> gives_way;
+  // If it is not empty, each step runs at the priority that it gives then.
+  std::function<Priority()> step_priority;
 };
 
 // Passes that read the same rows of the change logs, or stored records from the same positions that overlap

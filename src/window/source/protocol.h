@@ -186,6 +186,9 @@ struct PanesWanted {
   std::optional<ChangesWanted> changes;
   Since<8> since_8;
   std::optional<OpenWanted> open;  // With a seal.
+  // Only in a message, since most sets stand alike: the place there of an earlier set, which has this one's
+  // positions and cuts. They are then left empty here.
+  std::optional<uint32_t> stands_as;
 };
 
 struct PanesFound {
@@ -275,7 +278,8 @@ struct PullPanes {
     // False if a partition has logged a loss after the level's restatement, or lacks changes that are held.
     bool is_consistent = true;
     Since<8> since_8;
-    Cut cut;  // With a seal: that of all its panes.
+    Cut cut;                       // With a seal: that of all its panes.
+    bool omits_positions = false;  // Each set's ChangesFound::positions are then those of that cut.
   };
 
   PullTerms terms;

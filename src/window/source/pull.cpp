@@ -1,5 +1,6 @@
 #include "window/source/pull.h"
 
+#include "base/finalized.h"
 #include "partition/routing/agents.h"
 
 namespace millrace::window {
@@ -10,6 +11,10 @@ using partition::PartitionId;
 // Silence ends a call long before this. It bounds only a scan that makes progress.
 constexpr Duration kScanTimeMax = 1h;
 constexpr int kFurtherSearchesMax = 4;
+constexpr size_t kStandingsMax = 16;
+// A gatherer adds up sets of about so many bytes in one job, and counts this much for each pane.
+constexpr size_t kCombinedAtOnceBytes = size_t{512} << 10;
+constexpr size_t kPaneBytes = 512;
 constexpr size_t kReplyBytesMax = Network::kMessageBytesMax / 2;
 
 size_t bytes_of(std::span<const PanesFound> sets) {
@@ -38,6 +43,57 @@ OpenWanted narrowed(const OpenWanted& open, std::span<const PartitionId> partiti
   return some;
 }
 
+bool stand_alike(const Pull::Set& one, const Pull::Set& other) {
+  if (!one.open || !other.open || one.open->tail.has_value() != other.open->tail.has_value()) return false;
+  return std::ranges::equal(one.open->held, other.open->held, {}, &OpenPanes::cut, &OpenPanes::cut) &&
+         (!one.open->tail || one.open->tail->after == other.open->tail->after) &&
+         one.held.positions == other.held.positions;
+}
+
+// For each, its PanesWanted::stands_as.
+std::vector<std::optional<uint32_t>> standings_of(std::span<const Pull::Set> sets) {
+  std::vector<std::optional<uint32_t>> standings(sets.size());
+  Rows firsts;
+  for (uint32_t i = 0; i < sets.size() && is_finalized(); ++i) {
+    const auto first =
+        std::ranges::find_if(firsts, [&](uint32_t set) { return stand_alike(sets[set], sets[i]); });
+    if (first != firsts.end()) {
+      standings[i] = *first;
+    } else if (sets[i].open && firsts.size() < kStandingsMax) {
+      firsts.push_back(i);
+    }
+  }
+  return standings;
+}
+
+std::array<std::vector<PackedPane>*, 4> lists_of(PanesFound& found) {
+  return {&found.panes, &found.changes.deltas, &found.changes.removed, &found.open.tail};
+}
+
+// In short jobs, a few at a time, so that it neither takes long nor holds up other work.
+Task<> combine_all(Runtime& runtime, const Pull& request, std::span<PanesFound> sets) {
+  using List = std::pair<SharedPaneSet, std::vector<PackedPane>*>;
+  std::vector<std::vector<List>> jobs;
+  size_t bytes = kCombinedAtOnceBytes;
+  for (size_t i = 0; i < sets.size(); ++i) {
+    for (std::vector<PackedPane>* panes : lists_of(sets[i])) {
+      if (panes->size() < 2) continue;
+      if (bytes >= kCombinedAtOnceBytes) bytes = jobs.emplace_back().size();
+      jobs.back().emplace_back(request.sets[i].set, panes);
+      for (const PackedPane& pane : *panes) bytes += kPaneBytes + pane.cells.size();
+    }
+  }
+  co_await for_each_index(runtime, jobs.size(), runtime.worker_count(), [&](size_t job) -> Task<> {
+    std::vector<std::pair<SharedPaneSet, std::vector<PackedPane>>> lists;
+    for (const auto& [set, panes] : jobs[job]) lists.emplace_back(set, std::move(*panes));
+    lists = co_await offload(runtime, request.terms.priority, [lists = std::move(lists)]() mutable {
+      for (auto& [set, panes] : lists) panes = combined(set, panes);
+      return std::move(lists);
+    });
+    for (size_t i = 0; i < lists.size(); ++i) *jobs[job][i].second = std::move(lists[i].second);
+  });
+}
+
 // Collects one answer for each partition of a pull.
 class Collector {
  public:
@@ -47,6 +103,7 @@ class Collector {
       : context_(context),
         request_(request),
         from_(from),
+        standings_(standings_of(request.sets)),
         pulled_{.sets = std::vector<PanesFound>(request.sets.size()), .missing = std::move(partitions)},
         charge_(context) {
     std::ranges::sort(pulled_.missing);
@@ -72,6 +129,11 @@ class Collector {
       co_await partition::scatter_to_agents(context_.router, terms.table, pulled_.missing, seed, patience,
                                             attempt);
     }
+    for (PanesFound& found : pulled_.sets) {
+      if (found.is_too_much) continue;
+      found.changes.positions.insert(boost::container::ordered_unique_range, omitted_.begin(),
+                                     omitted_.end());
+    }
     co_return std::move(pulled_);
   }
 
@@ -91,11 +153,14 @@ class Collector {
       wanted.is_unprivileged = is_unprivileged;
       wanted.changes = changes;
       wanted.held = {held.range, {}, held.stale};
-      for (const PartitionId id : message.partitions) {
+      wanted.stands_as = standings_[message.sets.size() - 1];
+      const std::span<const PartitionId> spelt =
+          std::span(message.partitions).first(wanted.stands_as ? 0 : message.partitions.size());
+      for (const PartitionId id : spelt) {
         if (const auto position = held.positions.find(id); position != held.positions.end())
           wanted.held.positions.insert(*position);
       }
-      if (open) wanted.open = narrowed(*open, message.partitions);
+      if (open) wanted.open = narrowed(*open, spelt);
     }
     return message;
   }
@@ -146,6 +211,9 @@ class Collector {
     pulled_.partitions += reply.served.size();
     pulled_.cutoff = std::max(pulled_.cutoff, reply.cutoff);
     pulled_.is_consistent &= reply.is_consistent;
+    for (const auto& [partition, place] : reply.cut) {
+      if (reply.omits_positions && place.changes.count > 0) omitted_[partition] = place.changes;
+    }
     pulled_.cut.merge(reply.cut);
     for (size_t i = 0; i < reply.sets.size(); ++i) pulled_.sets.at(i).add(std::move(reply.sets[i]));
     charge_.set(bytes_of(pulled_.sets));
@@ -157,6 +225,8 @@ class Collector {
   const Context& context_;
   const Pull& request_;
   From from_;
+  std::vector<std::optional<uint32_t>> standings_;
+  ChangePositions omitted_;  // By the replies so far.
   Pulled pulled_;
   Charge charge_;
   // Only at the end of a long scan, or its failure, can the search begin for the partitions that it left out.
@@ -191,6 +261,29 @@ std::vector<PartitionId> without(std::span<const PartitionId> partitions,
   return rest;
 }
 
+void spell_out_standings(PullPanes& request) {
+  for (size_t i = 0; PanesWanted& wanted : request.sets) {
+    const size_t place = i++;
+    const std::optional<uint32_t> first = std::exchange(wanted.stands_as, {});
+    if (!first) continue;
+    const PanesWanted& model = request.sets[std::min<size_t>(*first, place)];
+    if (*first >= place || !wanted.open || !model.open ||
+        wanted.open->held.size() != model.open->held.size() ||
+        wanted.open->tail.has_value() != model.open->tail.has_value())
+      throw Error(sqlstate::kProtocolViolation, "a pull names a set that stands otherwise");
+    wanted.held.positions = model.held.positions;
+    for (size_t piece = 0; OpenPanes& held : wanted.open->held) held.cut = model.open->held[piece++].cut;
+    if (wanted.open->tail) wanted.open->tail->after = model.open->tail->after;
+  }
+}
+
+void omit_positions(PullPanes::Reply& reply) {
+  // A node that has yet to activate this layout passes on no cut.
+  reply.omits_positions = is_finalized() && !reply.cut.empty() && reply.cut.size() == reply.served.size();
+  if (!reply.omits_positions) return;
+  for (PanesFound& found : reply.sets) found.changes.positions.clear();
+}
+
 std::vector<Address> gatherers_of(partition::Router& router, const partition::TableDef& table, Shard shard) {
   const partition::Branches& branches = router.branches(table);
   std::vector<Address> gatherers(branches.is_flat() ? 0 : branches.size());
@@ -220,19 +313,10 @@ Task<PullPanes::Reply> gather(const Context& context, Pull request, std::vector<
   count_arrival(context.runtime.metrics(), "gathered", pulled);
   Charge charge(context);
   charge.set(2 * bytes_of(pulled.sets));
-  std::vector<PanesFound> sets = co_await offload(
-      context.runtime, request.terms.priority, [request, sets = std::move(pulled.sets)]() mutable {
-        for (size_t i = 0; i < sets.size(); ++i) {
-          for (std::vector<PackedPane>* panes :
-               {&sets[i].panes, &sets[i].changes.deltas, &sets[i].changes.removed, &sets[i].open.tail}) {
-            if (panes->size() > 1) *panes = combined(request.sets[i].set, *panes);
-          }
-        }
-        fit_in_message(sets);
-        return std::move(sets);
-      });
+  co_await combine_all(context.runtime, request, pulled.sets);
+  fit_in_message(pulled.sets);
   co_return {.served = without(partitions, pulled.missing),
-             .sets = std::move(sets),
+             .sets = std::move(pulled.sets),
              .cutoff = pulled.cutoff,
              .is_consistent = pulled.is_consistent,
              .cut = std::move(pulled.cut)};

@@ -35,6 +35,11 @@ Task<Pulled> pull(const Context& context, Pull request, std::vector<partition::P
 Task<PullPanes::Reply> gather(const Context& context, Pull request,
                               std::vector<partition::PartitionId> partitions, Duration patience);
 
+// Undoes PanesWanted::stands_as.
+void spell_out_standings(PullPanes& request);
+// Sets Reply::omits_positions, if every node can read that.
+void omit_positions(PullPanes::Reply& reply);
+
 // By branch, as this node would ask them now. None in a small cluster.
 std::vector<Address> gatherers_of(partition::Router& router, const partition::TableDef& table, Shard shard);
 

@@ -12,7 +12,7 @@ using partition::Snapshot;
 
 constexpr Duration kTendEvery = 1s;
 // After its last use.
-constexpr Duration kKeptFor = 10s;
+constexpr Duration kKeptFor = 12s;
 constexpr Duration kKeptWhenShortFor = 2s;
 // A base waits for a shard that lags, which would have it read again and be slower still. No change log could
 // bring an older one up to date.

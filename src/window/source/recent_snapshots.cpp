@@ -11,6 +11,8 @@ using Taken = RecentSnapshots::Taken;
 
 // The shard's finals may wait behind the pull.
 constexpr Duration kMeetingTimeMax = 100ms;
+// A snapshot waits for the shards that lag so many times as long as it is usually kept.
+constexpr int kStepsKeptFor = 4;
 
 // Whether the request could have been answered from `earlier`, had it come then.
 bool will_do(const Taken& earlier, const Taken& latest, const PullPanes& request) {
@@ -27,8 +29,7 @@ bool will_do(const Taken& earlier, const Taken& latest, const PullPanes& request
 
 Duration age_max(const PullPanes& request, Duration usual) {
   if (request.terms.age_max > 0us) return request.terms.age_max;
-  const auto has_tail = [](const PanesWanted& set) { return set.open && set.open->tail; };
-  return std::ranges::any_of(request.sets, has_tail) ? 0us : usual;
+  return has_tail(request) ? 0us : usual;
 }
 
 // Whether all that mergers can have panes of is as it was at `place`.
@@ -41,6 +42,10 @@ bool is_unchanged_since(const CutPosition& place, const Snapshot& view) {
 }
 
 }  // namespace
+
+bool has_tail(const PullPanes& request) {
+  return std::ranges::any_of(request.sets, [](const PanesWanted& set) { return set.open && set.open->tail; });
+}
 
 bool is_ahead_of(const PullPanes& request, std::span<const Snapshot> views) {
   return std::ranges::any_of(request.sets, [&](const PanesWanted& set) {
@@ -73,28 +78,37 @@ RecentSnapshots::SharedTaken RecentSnapshots::choose(const PullPanes& request, M
                                                      SharedTaken latest, const Origin* scanned) {
   if (meeting != nullptr) {
     if (!meeting->taken) meeting->taken = latest;
-    if (will_do(*meeting->taken, *latest, request)) return use(meeting->taken);
+    if (will_do(*meeting->taken, *latest, request)) return use(meeting->taken, request.terms.shard);
   }
-  if (request.terms.level.confirmed) return use(std::move(latest));
+  if (request.terms.level.confirmed) return use(std::move(latest), request.terms.shard);
   const Duration age = age_max(request, kept_for_);
   const auto first = std::ranges::find_if(kept_, [&](const Kept& kept) {
     const Taken& taken = *kept.taken;
     if (scanned != nullptr && !scanned->leads_to(*taken.origin, {.end = kBeginningOfTime})) return false;
     // A base takes a while, and shards that come meanwhile should need no delta on top of it.
     const bool is_scanned = taken.origin.get() == scanned && age >= kept_for_;
-    return (taken.at > latest->at - age || is_scanned) && will_do(taken, *latest, request);
+    // A shard that comes late takes the steps that the others took, since their deltas have been scanned.
+    const bool is_next_step = !has_tail(request) && taken.at > latest->at - kStepsKeptFor * kept_for_ &&
+                              !kept.used_by.contains(request.terms.shard.index) &&
+                              2 * kept.used_by.size() >= request.terms.shard.count;
+    return (taken.at > latest->at - age || is_scanned || is_next_step) && will_do(taken, *latest, request);
   });
-  return use(first != kept_.end() ? first->taken : std::move(latest));
+  return use(first != kept_.end() ? first->taken : std::move(latest), request.terms.shard);
 }
 
-RecentSnapshots::SharedTaken RecentSnapshots::use(SharedTaken taken) {
+RecentSnapshots::SharedTaken RecentSnapshots::use(SharedTaken taken, Shard shard) {
   auto kept = std::ranges::find(kept_, taken, &Kept::taken);
   if (kept == kept_.end()) kept = kept_.emplace(kept_.end(), taken);
   ++kept->users;
   kept->expiry = {};
-  return {on_release([this, kept] {
-            if (--kept->users == 0)
-              kept->expiry = runtime_.after(kept_for_, [this, kept] { kept_.erase(kept); });
+  kept->used_by.insert(shard.index);
+  return {on_release([this, kept, shard] {
+            if (--kept->users > 0) return;
+            // Each shard has its own for a reader.
+            const bool is_awaited = kept->used_by.size() < shard.count && !kept->taken->level.confirmed;
+            const Duration left = kept->taken->at + kStepsKeptFor * kept_for_ - runtime_.now();
+            kept->expiry = runtime_.after(std::max(is_awaited ? left : 0s, kept_for_),
+                                          [this, kept] { kept_.erase(kept); });
           }),
           taken.get()};
 }

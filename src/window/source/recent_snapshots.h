@@ -47,10 +47,11 @@ class RecentSnapshots {
   struct Kept {
     SharedTaken taken;
     size_t users = 0;
+    std::set<uint32_t> used_by;  // Shards.
     Timer expiry;
   };
 
-  SharedTaken use(SharedTaken taken);
+  SharedTaken use(SharedTaken taken, Shard shard);
 
   Runtime& runtime_;
   Duration kept_for_;
@@ -58,6 +59,7 @@ class RecentSnapshots {
   std::list<Kept> kept_;  // Oldest first.
 };
 
+bool has_tail(const PullPanes& request);
 // Whether the request names panes that have changes which `views` lack.
 bool is_ahead_of(const PullPanes& request, std::span<const partition::Snapshot> views);
 

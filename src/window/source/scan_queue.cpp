@@ -15,6 +15,11 @@ constexpr size_t kHistoryScansApartMax = 8;
 constexpr size_t kHistoryWaitingMax = 256;
 // Mergers start their rounds together, so this brings the pulls for different sets into one scan.
 constexpr Duration kGatherFor = 2ms;
+// A base is at leisure only while it is this far ahead of the seal, and for so long: the next comes after 5
+// s.
+constexpr Duration kSpareTimeMin = 10s;
+constexpr Duration kLeisureMax = 3500ms;
+constexpr Duration kHurryFor = 1min;
 // Others should not wait for a set whose scans give more.
 constexpr size_t kLargeCells = 500'000;
 
@@ -49,7 +54,8 @@ ScanQueue::ScanQueue(const Context& context)
     : context_(context),
       growth_(context),
       history_(context.runtime, kHistoryScansMax),
-      history_apart_(context.runtime, kHistoryScansApartMax) {}
+      history_apart_(context.runtime, kHistoryScansApartMax),
+      leisure_(context.runtime, 1) {}
 
 // Null if it fits no batch.
 std::shared_ptr<ScanQueue::Batch> ScanQueue::join(const Order& order) {
@@ -74,7 +80,9 @@ Task<> ScanQueue::read(Order order) {
     if (order.urgency == Urgency::kHistory &&
         (order.is_apart ? history_apart_ : history_).waiting() >= kHistoryWaitingMax)
       throw Error(sqlstate::kBusy, "too many scans are waiting");
-    batch = std::make_shared<Batch>(std::move(order), Signal(context_.runtime));
+    const auto clock = context_.partitions.clock(order.table);
+    batch =
+        std::make_shared<Batch>(std::move(order), clock, context_.runtime.now(), Signal(context_.runtime));
     if (shares) open_.push_back(batch);
     batch->task.spawn(run(*batch));
   }
@@ -85,24 +93,42 @@ Task<> ScanQueue::read(Order order) {
   or_throw(*batch->outcome);
 }
 
+bool ScanQueue::has_time_to_spare(const Batch& batch) {
+  const Instant now = context_.runtime.now();
+  if (now >= hurries_until_ && now - batch.since > kLeisureMax) hurries_until_ = now + kHurryFor;
+  const Timestamp seal = batch.clock->reading().marks.seal();
+  return now >= hurries_until_ && batch.order.passes[0]->range.begin >= seal + kSpareTimeMin;
+}
+
 Task<> ScanQueue::run(Batch& batch) {
   const Order& order = batch.order;
   const auto is_this = [&](const std::weak_ptr<Batch>& open) { return open.lock().get() == &batch; };
+  const auto is_open = [&] { return std::ranges::any_of(open_, is_this); };
+  if (is_open()) co_await sleep(context_.runtime, kGatherFor);
   Turns::Turn turn;
+  const auto can_wait = [&] { return order.urgency == Urgency::kBases && has_time_to_spare(batch); };
   if (order.urgency == Urgency::kHistory) {
     turn = co_await (order.is_apart ? history_apart_ : history_).take();
-  } else if (std::ranges::any_of(open_, is_this)) {
-    co_await sleep(context_.runtime, kGatherFor);
+  } else if (is_open() && can_wait()) {
+    turn = co_await leisure_.take();
   }
+  bool is_at_leisure = !order.is_apart && can_wait();
   std::erase_if(open_, is_this);
 
   // Slow sets share the workers.
   const std::shared_ptr<void> counted = order.is_apart                      ? count_in(running_apart_)
                                         : order.urgency == Urgency::kFinals ? count_in(finals_running_)
                                                                             : nullptr;
-  const size_t workers = context_.runtime.worker_count() / (order.is_apart ? running_apart_ : 1);
-  Pace pace{priority_of(order.urgency), std::max<size_t>(workers, 1), order.is_apart, growth_};
-  if (order.urgency == Urgency::kBases) pace.gives_way = [this] { return finals_running_ > 0; };
+  const size_t sharers = order.is_apart ? running_apart_ : is_at_leisure ? 2 : 1;
+  Pace pace{priority_of(order.urgency), std::max<size_t>(context_.runtime.worker_count() / sharers, 1),
+            order.is_apart, growth_};
+  if (order.urgency == Urgency::kBases) {
+    pace.step_priority = [&] {
+      is_at_leisure = is_at_leisure && has_time_to_spare(batch);
+      if (!is_at_leisure) turn = nullptr;
+      return is_at_leisure ? Priority::kScan : finals_running_ > 0 ? Priority::kRevision : Priority::kPane;
+    };
+  }
   std::vector<Pass*> passes;
   for (const auto& pass : order.passes) {
     if (!pass->is_too_much) passes.push_back(pass.get());

@@ -12,7 +12,9 @@ class ScanQueue {
  public:
   enum class Urgency : uint8_t {
     kFinals,  // Or a reader of the mergers' panes.
-    kBases,   // Of time that is still open. Their steps give way to those of finals.
+    // Of time that is still open. While there is time to spare, they run one at a time, on half of the
+    // background workers. Otherwise they run as finals do, but give way to those.
+    kBases,
     kRevisions,
     // A few run at a time, on the background workers. The system gives those a quarter of a busy processor.
     kHistory,
@@ -35,6 +37,8 @@ class ScanQueue {
   // Orders that run as one.
   struct Batch {
     Order order;
+    std::shared_ptr<partition::ClockFollower> clock;
+    Instant since;
     Signal ended;
     std::optional<Result<>> outcome;
     TaskScope task;
@@ -42,11 +46,14 @@ class ScanQueue {
 
   std::shared_ptr<Batch> join(const Order& order);
   Task<> run(Batch& batch);
+  bool has_time_to_spare(const Batch& batch);
 
   const Context& context_;
   Growth growth_;
   Turns history_;
   Turns history_apart_;
+  Turns leisure_;
+  Instant hurries_until_;                 // Bases have lately been too slow at leisure.
   std::list<std::weak_ptr<Batch>> open_;  // Those that others may still join.
   size_t finals_running_ = 0;
   size_t running_apart_ = 0;

@@ -94,6 +94,7 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find, std
     reply.sets.assign(count, {.is_too_much = true});
     co_return reply;
   }
+  spell_out_standings(request);
   auto sets = co_await recall(request);
   if (!sets) co_return {.unknown = std::move(sets.error())};
   std::vector<KnownSet> runnable;
@@ -124,6 +125,7 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find, std
   if (through > kBeginningOfTime)
     log_milestone(fmt::format("{}{}", slice_end ? "base_" : "", step), *through,
                   context_.runtime.now() - began);
+  omit_positions(reply);
   reply.sets.resize(runnable.size());
   for (size_t i = 0; i < sets->size(); ++i) {
     if (!(*sets)[i])

@@ -106,6 +106,9 @@ class LeaderPanes : public ClusterTest {
       PullPanes::Reply reply =
           or_throw(world->run(router->rpc().call(node.machine->address(), request, 1min)));
       EXPECT_TRUE(reply.is_consistent);
+      for (const auto& [partition, place] : reply.cut) {
+        if (reply.omits_positions) all.changes.positions[partition] = place.changes;
+      }
       if (!reply.sets.empty()) all.add(std::move(reply.sets[0]));
       all.cut.merge(reply.cut);
     }
@@ -281,6 +284,24 @@ TEST_F(LeaderPanes, AreScannedOnceForAllShardsAndASealReadsOnlyStragglers) {
   EXPECT_EQ(scanned(), before);
   EXPECT_EQ(metric("window_changes_scanned_total"), 40);
   for (Merger& merger : mergers) expect_all_records(merger);
+}
+
+TEST_F(LeaderPanes, TakeAShardThatComesLateThroughTheDeltasOfTheOthers) {
+  form_with_set();
+  std::vector<Merger> mergers = mergers_of(2);
+  write_within({kBegin, kBegin + kLateness}, 100);
+  move_seal_to(kBegin);
+  for (Merger& merger : mergers) read_slice(merger, kBegin + 25s);
+  for (int round = 1; round <= 3; ++round) {
+    write_within({kBegin + 15s, kBegin + 25s}, 30);
+    move_seal_to(kBegin + round * kPane);
+    follow(mergers[0], marks.seal());
+  }
+  write_within({kBegin + 15s, kBegin + 25s}, 30);
+  world->run_for(4s);
+  for (int round = 1; round <= 3; ++round) follow(mergers[1], kBegin + round * kPane);
+  EXPECT_EQ(metric("window_changes_scanned_total"), 90);
+  expect_all_records(mergers[1]);
 }
 
 TEST_F(LeaderPanes, WaitForAShardThatLagsBehindTheSeal) {

@@ -91,6 +91,16 @@ TEST_F(Overloads, ABacklogThatShrinksIsNone) {
   EXPECT_EQ(suspensions, 0);
 }
 
+TEST_F(Overloads, AShortageThatPassesSuspendsNothing) {
+  needs = {0.3, 0.4};
+  processors = 0.2;
+  run_for(25s);
+  EXPECT_TRUE(triage.drops_revisions(1));
+  processors = 2;
+  run_for(1h);
+  EXPECT_EQ(suspensions, 0);
+}
+
 TEST_F(Overloads, CheapSetsOnABusyMachineAreLeftAlone) {
   needs = {0.05, 0.15};
   processors = 0.12;
@@ -213,7 +223,7 @@ class SuspendedViews : public ClusterTest {
   size_t other = 0;
 };
 
-TEST_F(SuspendedViews, TellANewSubscriberOfLateRecordsInFinalsThatItGotFromTheTable) {
+TEST_F(SuspendedViews, AreNotComputedFromTheTableForANewSubscriber) {
   const TestView& view = views[1];
   const Timestamp from = floor_to(watermark(), 10s) + 10s;
   feed_without_it_for(45s);
@@ -227,12 +237,14 @@ TEST_F(SuspendedViews, TellANewSubscriberOfLateRecordsInFinalsThatItGotFromTheTa
   };
   TaskScope listening;
   listening.spawn(listen());
-  feed_without_it_for(5s);
-  ASSERT_GE(subscriber.final_through, from + 10s);
+  const int64_t recomputations = metric("window_recomputations_total");
+  feed_without_it_for(40s);
+  EXPECT_EQ(metric("window_recomputations_total"), recomputations);
   write(std::array{Record{1, from + 5s + 1us, 1, "day", 7}}, {});
   feed_without_it_for(5s);
   feed_for(40s);
   world->run_for(5s);
+  ASSERT_GE(subscriber.final_through, watermark() - 10s);
   EXPECT_EQ(subscriber.closed(), view.model.results(records, {from + 1us, subscriber.final_through + 1us}));
 }
 
