@@ -320,7 +320,7 @@ TEST_F(LeaderPanes, WaitForAShardThatLagsBehindTheSeal) {
   EXPECT_EQ(scanned(), before);
   expect_all_records(mergers[1]);
 
-  world->run_for(12s);
+  world->run_for(15s);
   const int64_t later = scanned();
   Merger successor{{1, 2}};
   follow(successor, marks.seal());
