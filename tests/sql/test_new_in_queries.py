@@ -41,8 +41,10 @@ def test_plans_suit_the_previous_release_and_new_features_wait(make_cluster: Cal
 
 
 def test_max_rows_stops_a_join_that_would_not_end(cluster: Cluster) -> None:
-    endless = """SELECT a, b FROM generate_series(1, 1000000) a, generate_series(1, 1000000) b
-                 WHERE (a + b) % 1000 = 0"""
+    cluster[0].sql(TABLE)
+    cluster[0].sql("CREATE TABLE few (n int PRIMARY KEY); INSERT INTO few SELECT generate_series(1, 50000)")
+    # A leader would hold its billions of rows back until it had them all.
+    endless = "SELECT id, n FROM t JOIN few ON id % 2 = n % 2"
     reply = cluster[0].http("/v1/sql?max_rows=3", endless).json()
     assert len(reply["rows"]) == 3 and reply["more"]
     exact = cluster[0].http("/v1/sql?max_rows=3", "SELECT generate_series(1, 3)").json()

@@ -27,6 +27,8 @@ std::string bytes_of(auto value) { return {reinterpret_cast<const char*>(&value)
 // Values near the limits of the columns' types.
 class Values {
  public:
+  explicit Values(uint64_t seed = 1) : random_(seed) {}
+
   int64_t integer() { return static_cast<int64_t>(random_()) >> below(64); }
   double number() {
     constexpr double kSpecial[] = {0.0, -0.0, NAN, INFINITY, 0.0005, 999999.9995, 1e300, 5e-324};
@@ -35,6 +37,11 @@ class Values {
   }
   std::string text() {
     return std::array{""s, "ok"s, "12"s, "a\"\\\n"s, "größer"s, "\xff"s, "a\0"s, "abcd "s}[below(8)];
+  }
+  std::string time() {
+    constexpr std::array kOffsets{"Z", "", "+02", "+05:30", "-05:00", "-10:15", "-13:00", " "};
+    return fmt::format("2027-03-28{}10:00:00{}{}", "T "[below(2)], below(2) == 0 ? "" : ".25",
+                       kOffsets[below(kOffsets.size())]);
   }
   // Most are left whole.
   std::string damaged(std::string body) {
@@ -45,7 +52,7 @@ class Values {
   size_t below(size_t end) { return random_() % end; }
 
  private:
-  std::mt19937_64 random_{1};
+  std::mt19937_64 random_;
 };
 
 // Tries messages on tables that have a column of each type for their field `v`. Returns how many were flat.
@@ -91,6 +98,7 @@ TEST(FlatRecords, AvroGivesWhatItsJsonWould) {
       {R"("float")", [&] { return bytes_of(static_cast<float>(std::min(values.number(), 1e30))); }},
       {R"("double")", [&] { return bytes_of(values.number()); }},
       {R"("string")", [&] { return counted(values.text()); }},
+      {R"("string")", [&] { return counted(values.time()); }},
       {R"({"type": "enum", "name": "e", "symbols": ["a", "b"]})", [&] { return zigzag(values.below(3)); }},
       {R"({"type": "int", "logicalType": "date"})", integer},
       {R"({"type": "long", "logicalType": "timestamp-millis"})", integer},
