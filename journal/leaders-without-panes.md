@@ -38,7 +38,7 @@ The first run on 80 machines scanned each record 1.0 to 1.3 times for 30 s, and 
 - Once slices were 15 s behind, revisions went back to tails, which were then long.
 - The governor took one node's burst for a shortage, and subscribers recomputed the suspended views from the table.
 
-Now probes are empty, tails wait for slices, and a busy table's revision asks no leader. The simulation had shown none of this, since its machines were all equally fast. `SlowMachine` has one that is not.
+Now probes are empty, tails wait for slices, and a busy table's revision asks no leader. We found the first two causes by reading the code beside the logs, and have not measured their shares. `SlowMachine` simulates one slow machine, but its few shards hardly drift, and it scanned much the same before.
 
 ## What it costs
 
@@ -46,6 +46,17 @@ Now probes are empty, tails wait for slices, and a busy table's revision asks no
 |---|--:|
 | Busy, also with one machine at a third of the speed | 0.9 to 1.0, and each straggler 2 more |
 | Quiet, revised every 10 s, 5 s and 1 s | 1.5, 2.0 and 2.6, and no more after a crash |
+
+In one run each of `bench hub`, with 2M meters and 300 views on a busy host:
+
+| | before | after |
+|---|--:|--:|
+| Views' processor time for a record | 2.9 µs | 1.1 µs |
+| Records scanned | 24.6M | 9.9M |
+| Provisional rows sent | 1.33M | 0.26M |
+| A final, from the watermark | 91 ms | 216 ms |
+
+Part of that gain is fewer revisions: every erasure used to bring one.
 
 Stragglers are logged twice. A merger that fails has its successor read up to 10 s again.
 An erasure still has every open window of a followed view assembled again, at most once in 7 s, though only changed ones are sent.

@@ -183,6 +183,48 @@ TEST_F(Decisions, ABusyTableIsRevisedFromItsSlicesAloneForAsLongAsTheyKeepComing
   EXPECT_TRUE(step().at(Lane::kRevisions).pull.sets.at(0).open->tail);
 }
 
+TEST_F(Decisions, ABusyTableIsRevisedWithTheDeltasOfItsLastSealUnlessRecordsHaveBeenCorrectedSince) {
+  PanesFound busy{.panes = {{{kStart, kStart + 10s}, 1'000'000}}};
+  const PaneSetId set = add_with_slice({1min, 5s}, busy);
+  const auto revision_after_slice = [&] {
+    *clock.marks.watermark += 5s;
+    now += 4s;
+    answer(step().at(Lane::kFinals));
+    merger.set_demand(set, {.revise_at = now += 1s, .revise_every = 5s});
+    read_mark += 5s;
+    answer(step().at(Lane::kSlices), busy);
+    const PullPlanner::Round round = step().at(Lane::kRevisions);
+    EXPECT_TRUE(answer(round).at(0).revision);
+    merger.set_demand(set, {});
+    return round;
+  };
+  EXPECT_TRUE(revision_after_slice().is_local);
+  busy.open.corrections = 1;
+  EXPECT_FALSE(revision_after_slice().is_local);
+}
+
+TEST_F(Decisions, SlicesThatLagBringNoTailsAndOnlyEmptyProbes) {
+  const PanesFound busy{.panes = {{{kStart, kStart + 10s}, 1'000'000}}};
+  add({20s, 10s}, kStart);
+  const PaneSetId set = add_with_slice({1min, 10s}, busy);
+  read_mark = kStart + 15s;
+  const PullPlanner::Round slice = step().at(Lane::kSlices);
+  merger.set_demand(set, {.revise_at = now});
+  answer(step().at(Lane::kRevisions));
+  merger.set_demand(set, {.revise_at = now + 10s});
+  now += 4s;
+  const PullPlanner::Round probe = step().at(Lane::kRevisions);
+  ASSERT_EQ(probe.pull.sets.size(), 1);
+  EXPECT_THAT(probe.pull.sets[0].open->held, IsEmpty());
+  EXPECT_FALSE(probe.is_local);
+  answer(probe);
+
+  now += 20s;
+  clock.event_time = kStart + 35s;
+  answer(slice, busy);
+  for (const Pull::Set& asked : step().at(Lane::kRevisions).pull.sets) EXPECT_FALSE(asked.open->tail);
+}
+
 TEST_F(Decisions, LeadersOfTheLastReleaseGiveNoRevisionsAndReadersDoNotWaitForThem) {
   const PaneSetId set = add({10s, 10s}, kStart);
   merger.set_demand(set, {.revise_at = now});
