@@ -614,7 +614,8 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
   for (const auto& [binding, outlet] : due) {
     const Duration period = binding->view->revise_every();
     const Duration step = std::min(period, is_idle && changed.empty() ? cadence.idle_period() : kLivePaneMax);
-    outlet->revise_at = cadence.after(due_at, changed.contains(binding->view->id()) ? period : step, step);
+    const Duration wait = changed.contains(binding->view->id()) ? period : std::min<Duration>(step, 1s);
+    outlet->revise_at = cadence.after(due_at, wait, step);
     // Revisions that the shards make at different moments would never agree.
     if (has_moves && changed.contains(binding->view->id()))
       outlet->revise_at = cadence.after(due_at, step, period);
