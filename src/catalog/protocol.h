@@ -148,7 +148,8 @@ struct Administer {
   using Reply = std::monostate;
 
   std::variant<SetNodeState, RemoveNode, CreateTable, AlterTable, CreateReferenceTable, CreateView, AddUsers,
-               CreateSource, PutPlainView, SetLocked, DropTable, DropView, FinalizeUpgrade>
+               CreateSource, PutPlainView, SetLocked, DropTable, DropView, FinalizeUpgrade, CreateSchema,
+               AlterSchema, SetComments>
       change;
   Since<7> since_7;
   bool applies_erasures = true;  // Only nodes of 0.5.1 read it, and refuse a restore's tables without it.

@@ -99,6 +99,9 @@ std::string check_name(const std::string& name) {
   return fmt::format("a name has 1 to {} bytes", catalog::kSqlNameBytesMax);
 }
 
+// Its length is checked once it is known which part is the schema.
+std::string check_given(const std::string& name) { return name.empty() ? check_name(name) : ""; }
+
 Command::Action define_backup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("location", options->location, kLocationHelp)->required();
@@ -119,9 +122,9 @@ Command::Action define_restore(CLI::App& app) {
       ->check(check_name);
   CLI::Option* table =
       app.add_option("--table", restore.table, "Only this table, with its materialized views")
-          ->check(check_name);
+          ->check(check_given);
   app.add_option("--as", restore.new_name, "Give that table another name, and leave out its views")
-      ->check(check_name)
+      ->check(check_given)
       ->needs(table);
   app.add_flag_callback(
       "--no-subscriptions", [&restore] { restore.with_subscriptions = false; },

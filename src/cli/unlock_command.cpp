@@ -15,18 +15,24 @@ struct Options {
 };
 
 std::string describe_rights(const catalog::State& state, const catalog::User& user) {
-  constexpr std::pair<Right, std::string_view> kNames[] = {
-      {Right::kAdmin, "admin"},   {Right::kRead, "SELECT"},   {Right::kWrite, "INSERT"},
-      {Right::kUpdate, "UPDATE"}, {Right::kDelete, "DELETE"}, {Right::kTruncate, "TRUNCATE"},
-      {Right::kOwn, "owner"}};
+  using Named = std::pair<Right, std::string_view>;
+  constexpr Named kOnSchema[] = {
+      {Right::kAdmin, "owner"}, {Right::kRead, "USAGE"}, {Right::kWrite, "CREATE"}};
+  constexpr Named kNames[] = {{Right::kAdmin, "admin"},   {Right::kRead, "SELECT"},
+                              {Right::kWrite, "INSERT"},  {Right::kUpdate, "UPDATE"},
+                              {Right::kDelete, "DELETE"}, {Right::kTruncate, "TRUNCATE"},
+                              {Right::kOwn, "owner"}};
   std::vector<std::string> grants;
   for (const auto& [relation, rights] : user.rights) {
     std::vector<std::string_view> names;
-    for (const auto& [right, name] : kNames) {
+    const auto schema = catalog::find(state.schemas, relation);
+    for (const auto& [right, name] :
+         schema ? std::span<const Named>(kOnSchema) : std::span<const Named>(kNames)) {
       if ((rights & catalog::bit(right)) != 0) names.push_back(name);
     }
     grants.push_back(
-        fmt::format("{} on {}", fmt::join(names, ", "), state.name_of(relation).value_or("everything")));
+        fmt::format("{} on {}", fmt::join(names, ", "),
+                    schema ? "schema " + schema->name : state.name_of(relation).value_or("everything")));
   }
   return grants.empty() ? "no rights" : fmt::format("{}", fmt::join(grants, "; "));
 }

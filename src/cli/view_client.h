@@ -1,6 +1,7 @@
 // What the commands about one view share.
 #pragma once
 
+#include "catalog/model/names.h"
 #include "catalog/replication/client.h"
 #include "catalog/replication/presence.h"
 #include "cli/client.h"
@@ -15,7 +16,7 @@ class ViewClient {
  public:
   ViewClient(const ClientOptions& options, const std::string& name) : client_(options) {
     const catalog::State state = runtime().run(catalog::fetch_state_for_names(client_.rpc, client_.seeds));
-    view_ = catalog::find(state.views, name);
+    view_ = catalog::find(state.views, key_named(state, name));
     if (!view_) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
     nodes_ = client_.seeds;
     learn(state);

@@ -31,7 +31,9 @@ Task<> Backups::run() {
     // Only its last answer may have been lost.
     const partition::TablePtr table = (co_await session().state()).stream_table("restored");
     if (!table || table->is_restoring)
-      co_await backup::restore(session(), place, {.table = "readings", .new_name = "restored"});
+      co_await backup::restore(
+          session(), place,
+          {.table = stage_.scenario.is_in_schema() ? "grid.readings" : "readings", .new_name = "restored"});
   });
 }
 
@@ -72,6 +74,7 @@ class Backups::Restore : Epilogue {
 
   void play() {
     await_health();
+    if (stage_.scenario.is_in_schema()) sql("DROP SCHEMA IF EXISTS grid CASCADE");
     for (const char* table : {"readings", "districts", "widening", "expiring", "spare"})
       sql(fmt::format("DROP TABLE IF EXISTS {} CASCADE", table));
     const std::string complaint = run("the restore", restore());

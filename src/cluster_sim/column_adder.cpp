@@ -36,7 +36,7 @@ Task<> ColumnAdder::add_column(size_t at) {
 
 Task<> ColumnAdder::write(size_t at, size_t column) {
   node::Node& node = *stage_.nodes.node(at);
-  const partition::TablePtr table = catalog::find(node.catalog.state()->tables, "widening");
+  const partition::TablePtr table = find_by_path(node.catalog.state()->tables, "widening");
   if (!table) co_return;
   if (table->schema.size() <= 3 + column) ++stage_.counters["writes_by_an_old_catalog"];
   const int32_t value = next_value_++;

@@ -64,7 +64,7 @@ Task<> Corrector::send_versions(size_t at) {
 Task<> Corrector::send(size_t at, std::vector<Row> rows) {
   node::Node& node = *stage_.nodes.node(at);
   const sim::Machine& machine = stage_.nodes.machine(at);
-  const partition::TablePtr table = catalog::find(node.catalog.state()->tables, ledger_.table().name);
+  const partition::TablePtr table = find_by_path(node.catalog.state()->tables, ledger_.table().name);
   if (!table || rows.empty()) co_return;
   const Moment sent_at = stage_.model.now();
   try {

@@ -1,4 +1,5 @@
 #include "cluster_sim/epilogue.h"
+#include "cluster_sim/statements.h"
 
 #include <fmt/ranges.h>
 
@@ -131,7 +132,7 @@ void Epilogue::seat_listeners() {
     if (!listener.seat.keep()) continue;
     const size_t at = listener.seat.node();
     node::Node& node = *stage_.nodes.node(at);
-    const window::ViewPtr view = catalog::find(node.catalog.state()->views, listener.view.name);
+    const window::ViewPtr view = find_by_path(node.catalog.state()->views, listener.view.name);
     if (!view) {
       listener.seat.leave();
       continue;

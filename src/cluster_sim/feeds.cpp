@@ -1,6 +1,7 @@
 #include "cluster_sim/feeds.h"
 
 #include "catalog/replication/client.h"
+#include "cluster_sim/statements.h"
 
 namespace millrace::simulation {
 namespace {
@@ -32,7 +33,7 @@ void Feeds::tick() {
     } else if (feed.seat.keep()) {
       const size_t at = feed.seat.node();
       node::Node& node = *stage_.nodes.node(at);
-      const partition::TablePtr table = catalog::find(node.catalog.state()->tables, "readings");
+      const partition::TablePtr table = find_by_path(node.catalog.state()->tables, "readings");
       if (!table) {
         feed.seat.leave();
         continue;
@@ -58,7 +59,7 @@ Task<> Feeds::send_natively(size_t index, uint64_t run) {
   partition::TablePtr table;
   const auto fetch_table = [&]() -> Task<> {
     const auto state = co_await catalog::fetch_state(rpc, stage_.nodes.addresses());
-    const auto found = state ? catalog::find(state->tables, "readings") : nullptr;
+    const auto found = state ? find_by_path(state->tables, "readings") : nullptr;
     if (found && (!table || found->version > table->version)) table = found;
     co_await sleep(machine.runtime(), table ? 5s : 100ms);
   };

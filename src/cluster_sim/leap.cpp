@@ -49,7 +49,7 @@ class Leap : Epilogue {
     return answer.is_null(0) ? std::nullopt : std::optional(answer.as<int64_t>()[0]);
   }
   std::optional<Timestamp> idle_watermark() {
-    return ask("SELECT watermark FROM millrace.tables WHERE table_name = 'idle'").transform(timestamp);
+    return ask("SELECT watermark FROM millrace.tables WHERE table_name LIKE '%idle'").transform(timestamp);
   }
 
   void await_present() {
@@ -90,7 +90,7 @@ class Leap : Epilogue {
   void check_that_it_waits() {
     await_last_word([&] {
       const auto waiting =
-          ask("SELECT count(*) FROM millrace.tables WHERE table_name = 'idle' AND NOT time_confirmed");
+          ask("SELECT count(*) FROM millrace.tables WHERE table_name LIKE '%idle' AND NOT time_confirmed");
       return waiting == 1 ? "" : "a table does not show that it waits for the time to be confirmed";
     });
     const std::optional<Timestamp> watermark = idle_watermark();

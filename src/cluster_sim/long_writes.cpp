@@ -1,5 +1,6 @@
 #include "cluster_sim/long_writes.h"
 
+#include "cluster_sim/statements.h"
 #include "feed/transaction.h"
 #include "partition/clock/client.h"
 #include "partition/clock/holds.h"
@@ -23,7 +24,7 @@ void LongWrites::tick() {
 
 Task<> LongWrites::write(size_t at) {
   const sim::Machine& machine = stage_.nodes.machine(at);
-  const partition::TablePtr table = catalog::find(stage_.nodes.node(at)->catalog.state()->tables, "readings");
+  const partition::TablePtr table = find_by_path(stage_.nodes.node(at)->catalog.state()->tables, "readings");
   const Duration sent_at = stage_.world.elapsed();
   try {
     if (table) co_await write_slowly(at, table);

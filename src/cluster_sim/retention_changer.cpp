@@ -28,7 +28,7 @@ void RetentionChanger::note_slowest_clock() {
   for (size_t at = 0; at < stage_.nodes.size(); ++at) {
     node::Node* node = stage_.nodes.node(at);
     const partition::TablePtr table =
-        node ? catalog::find(node->catalog.state()->tables, "expiring") : nullptr;
+        node ? find_by_path(node->catalog.state()->tables, "expiring") : nullptr;
     const auto holds = [&](partition::PartitionId id) {
       return node->groups.find({table->id, id}) != nullptr;
     };
@@ -80,7 +80,7 @@ void RetentionChanger::enter(Phase phase) {
 
 Task<> RetentionChanger::write(size_t at, Timestamp time) {
   node::Node& node = *stage_.nodes.node(at);
-  const partition::TablePtr table = catalog::find(node.catalog.state()->tables, "expiring");
+  const partition::TablePtr table = find_by_path(node.catalog.state()->tables, "expiring");
   if (!table || phase_ == Phase::kShortening) co_return;  // A pause can put the write off to the next round.
   const int32_t id = next_id_++;
   BatchBuilder record(types_of(table->schema));

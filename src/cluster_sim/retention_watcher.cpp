@@ -1,5 +1,6 @@
 #include "cluster_sim/retention_watcher.h"
 
+#include "cluster_sim/statements.h"
 #include "partition/clock/client.h"
 
 namespace millrace::simulation {
@@ -17,7 +18,7 @@ Task<> RetentionWatcher::run() {
     try {
       const partition::ClockState marks = (co_await partition::read_clock(router, Scenario::kTable)).marks;
       for (const ViewSpec& view : stage_.scenario.views) {
-        const auto defined = catalog::find(stage_.nodes.newest_catalog()->views, view.name);
+        const auto defined = find_by_path(stage_.nodes.newest_catalog()->views, view.name);
         if (defined && marks.rollups.of_view(defined->plan_id()) != nullptr) model.note_created(view.name);
       }
       if (marks.cutoff > model.gone_before(asked_at)) {

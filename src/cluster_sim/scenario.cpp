@@ -114,6 +114,12 @@ std::vector<std::string> Scenario::table_statements() const {
                          partitions, as_option(feed_timeout, "never"), as_option(allowed_lateness, "forever"),
                          retention ? ", retention = " + as_option(retention) : "",
                          has_versions ? ", version_column = 'version'" : ""))};
+  if (is_in_schema()) {
+    statements.insert(
+        statements.end(),
+        {"CREATE SCHEMA grid", "ALTER TABLE readings SET SCHEMA grid",
+         "CREATE TABLE public.readings AS SELECT 1 AS meter, now() AS ts, -1 AS load, 1 AS version"});
+  }
   if (has_dimensions) {
     const std::string options = "valid_from = 'ts', version_column = 'version'";
     statements.push_back(create(kWiring, "", options + ", colocate_with = 'readings'"));

@@ -52,6 +52,8 @@ struct Scenario {
   Scenario() = default;
   explicit Scenario(sim::Random& random);
 
+  // Then its tables and views are in the schema `grid`, and `public` has a namesake of `readings`.
+  bool is_in_schema() const { return meters % 3 == 0 && meters > 0; }
   std::vector<std::string> table_statements() const;
   Timestamp event_time(Duration elapsed) const { return kFirstEventTime + elapsed * speed; }
   // At `elapsed`, retention cannot have touched records from here on.

@@ -32,6 +32,7 @@ Task<Answer> run_sql(node::Node& node, std::string sql) {
 }
 
 Task<Answer> run_sql(query::Session& session, std::string sql) {
+  session.set("search_path", "grid, public");
   const auto execution = co_await session.execute(query::Statement::parse(sql).front());
   Answer answer;
   if (execution->kind() == query::Execution::Kind::kRows) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster_sim/statements.h"
 #include "partition/clock/holds.h"
 #include "window/definition/cursor.h"
 
@@ -37,7 +38,7 @@ void Subscriber::tick() {
   reading_on_.reset();
   const size_t at = seat_.node();
   node::Node& node = *stage_.nodes.node(at);
-  if (const window::ViewPtr view = catalog::find(node.catalog.state()->views, view_.name)) {
+  if (const window::ViewPtr view = find_by_path(node.catalog.state()->views, view_.name)) {
     stage_.nodes.spawn(
         at, [this, &node, at, view, seat = seat_.number()] { return follow(node, at, view, seat); });
   } else {

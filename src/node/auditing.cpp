@@ -22,6 +22,10 @@ Actions actions_of(const catalog::Administer& request, const catalog::State& sta
   const auto restore = [](const std::string& name, const char* step) {
     return Actions{{"RESTORE", name, step}};
   };
+  const auto name_of = [&](uint32_t id) {
+    const auto schema = find(state.schemas, id);
+    return schema ? schema->name : state.name_of(id).value_or("");
+  };
   return std::visit(
       query::Overloaded{
           [](const SetNodeState& set) {
@@ -50,6 +54,9 @@ Actions actions_of(const catalog::Administer& request, const catalog::State& sta
           [&](const CreateView& create) { return restore(create.view.name, "create materialized view"); },
           [&](const PutPlainView& put) { return restore(put.view.name, "create view"); },
           [&](const CreateSource& create) { return restore(create.source.name, "create subscription"); },
+          [&](const CreateSchema& create) { return restore(create.name, "create schema"); },
+          [&](const AlterSchema& alter) { return restore(name_of(alter.id), "alter schema"); },
+          [&](const SetComments& set) { return restore(name_of(set.id), "comment"); },
           [&](const DropTable& drop) { return restore(drop.name, "drop table"); },
           [&](const DropView& drop) { return restore(drop.name, "drop view"); },
       },

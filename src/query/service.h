@@ -35,11 +35,12 @@ class WideWrites;
 struct Viewer {
   std::string user;
   std::shared_ptr<const catalog::State> catalog;  // With the changes of the user's transaction.
+  std::vector<std::string> search_path;           // The schemas in which the session looks for a name.
 };
 
 // A table whose rows are computed when a statement reads it.
 struct VirtualTable {
-  std::string schema;  // Tables in "pg_catalog" are also found without it.
+  std::string schema;  // One of catalog::is_system_schema().
   std::string name;
   Schema columns;
   std::function<Task<Batch>(const Viewer&)> rows;

@@ -4,7 +4,6 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <re2/re2.h>
 
 #include <algorithm>
 #include <charconv>
@@ -149,13 +148,45 @@ std::optional<std::string> float_digits(std::string_view text) {
   return std::to_string(digits);
 }
 
-// Names are looked up in public and pg_catalog alone. Schemas that do not exist make no difference.
+// Names with commas between them, each quoted as in SQL or else taken in lower case.
+std::optional<std::vector<std::string>> parse_names(std::string_view text) {
+  std::vector<std::string> names;
+  const auto skip_spaces = [&] {
+    text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+  };
+  skip_spaces();
+  for (bool has_more = !text.empty(); has_more;) {
+    std::string& name = names.emplace_back();
+    if (!text.starts_with('"')) {
+      const std::string_view word = text.substr(0, text.find(','));
+      text.remove_prefix(word.size());
+      name = lower(word);
+      absl::StripTrailingAsciiWhitespace(&name);
+      if (name.empty()) return std::nullopt;
+    }
+    while (text.starts_with('"')) {
+      const size_t end = text.find('"', 1);
+      if (end == std::string_view::npos) return std::nullopt;
+      name += text.substr(1, end - 1);
+      text.remove_prefix(end + 1);
+      if (text.starts_with('"')) name += '"';
+    }
+    skip_spaces();
+    has_more = !text.empty();
+    if (has_more && !text.starts_with(',')) return std::nullopt;
+    text.remove_prefix(has_more ? 1 : 0);
+    skip_spaces();
+  }
+  return names;
+}
+
 std::optional<std::string> schemas(std::string_view text) {
-  if (text == "pg_catalog") return std::string(text);  // As postgres_fdw sets it. It is only for reading.
-  static const RE2 kPublic(R"re((?i)(^|,)\s*"?public"?\s*(,|$))re");
-  static const RE2 kOthers(R"re((?i)(^|,)\s*"?(millrace|information_schema)"?\s*(,|$))re");
-  refuse_if(!RE2::PartialMatch(text, kPublic) || RE2::PartialMatch(text, kOthers),
-            "a search_path without public, or with millrace or information_schema,");
+  const std::optional<std::vector<std::string>> names = parse_names(text);
+  if (!names) return std::nullopt;
+  // It may become a role's setting, which a node of the previous release would refuse.
+  const auto lists = [&](std::string_view name) { return std::ranges::count(*names, name) > 0; };
+  if (text != "pg_catalog" && (!lists("public") || lists("millrace") || lists("information_schema")))
+    refuse_until_finalized("a search_path without public, or with millrace or information_schema,");
   return std::string(text);
 }
 
@@ -233,6 +264,8 @@ void Settings::set(std::string_view name, std::string_view value, bool as_defaul
 void Settings::reset(std::string_view name) { values_.erase(spelling(name)); }
 
 bool Settings::has(std::string_view name) const { return find_definition(name) != nullptr; }
+
+std::vector<std::string> Settings::listed_schemas() const { return *parse_names(value_of("search_path")); }
 
 bool Settings::has_zone() const {
   const std::string zone = value_of("TimeZone");

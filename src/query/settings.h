@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "format/options.h"
@@ -26,6 +27,8 @@ class Settings {
   std::map<std::string, std::string> reported() const;
   static std::string spelling(std::string_view name);
 
+  // The schemas that search_path lists, whether or not they exist.
+  std::vector<std::string> listed_schemas() const;
   // Whether the client has said what its zone is, even if that is UTC.
   bool has_zone() const;
   bool allows_incomplete() const { return show("millrace.allow_incomplete") == "on"; }

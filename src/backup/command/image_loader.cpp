@@ -4,6 +4,7 @@
 #include "backup/command/install.h"
 #include "backup/command/later_backups.h"
 #include "backup/command/loader.h"
+#include "catalog/model/names.h"
 
 namespace millrace::backup {
 namespace {
@@ -78,10 +79,11 @@ Task<> protect_backups(Lease& lease, const Report& report) {
 Task<std::string> default_backup(const Session& session, const Archive& archive,
                                  const RestoreOptions& options) {
   std::vector<std::string> unfinished;
-  for (const auto& [name, table] : (co_await session.state()).tables) {
+  const catalog::State present = co_await session.state();
+  for (const auto& [name, table] : present.tables) {
     if (!table->is_restoring) continue;
     if (options.table.empty()) unfinished.push_back(name);
-    if (name == (options.new_name.empty() ? options.table : options.new_name))
+    if (name == key_named(present, options.new_name.empty() ? options.table : options.new_name))
       unfinished.push_back(options.table);
   }
   const std::vector<std::string> names = co_await finished_backups(archive);
@@ -90,8 +92,10 @@ Task<std::string> default_backup(const Session& session, const Archive& archive,
     try {
       const auto saved =
           co_await archive.read<catalog::State>((co_await archive.read_manifest(name)).catalog);
-      if (std::ranges::any_of(unfinished,
-                              [&](const std::string& table) { return saved.has_relation(table); }))
+      if (std::ranges::any_of(unfinished, [&](const std::string& table) {
+            return saved.has_relation(key_named(saved, table)) ||
+                   saved.has_relation(parse_name(present, table).text());
+          }))
         co_return name;
     } catch (const Error& error) {
       if (!is_unreadable(error)) throw;
@@ -104,13 +108,14 @@ Task<std::string> default_backup(const Session& session, const Archive& archive,
 Task<> restore_named(const Session& session, const Place& place, const RestoreOptions& options) {
   const Archive archive(session.runtime(), place.store);
   const Contents contents = co_await archive.read_contents(co_await archive.read_manifest(options.backup));
-  if (const uint32_t layout = (co_await session.state()).layout; contents.catalog.layout > layout) {
+  const uint32_t layout = (co_await session.state()).layout;
+  if (contents.catalog.layout > layout) {
     throw Error(sqlstate::kUnsupported,
                 "the backup has layout {}, and the cluster {}; finalize its upgrade first",
                 contents.catalog.layout, layout);
   }
   session.report(fmt::format("Restoring backup {}", options.backup));
-  Contents wanted = narrowed(contents, options, session);
+  Contents wanted = narrowed(contents, options, session, layout);
   LaterBackups later(contents);
   co_await later.read(session, &archive, options, wanted.catalog);
   ImageLoader loader(session, place, options.backup, contents, later);

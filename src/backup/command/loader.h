@@ -50,8 +50,9 @@ class Loader {
   virtual Task<bool> has_saved_windows(const partition::TableDef& original, TimeRange ends) = 0;
 };
 
-// What the options choose of a backup's contents, converted to this release.
-Contents narrowed(Contents contents, const RestoreOptions& options, const Session& session);
+// What the options choose of a backup's contents, converted to this release. Its relations get the keys
+// that they have in a cluster of `layout`.
+Contents narrowed(Contents contents, const RestoreOptions& options, const Session& session, uint32_t layout);
 
 // Makes all that the catalog of such contents has.
 Task<> restore_contents(const Session& session, Contents contents, Loader& loader);

@@ -2,9 +2,11 @@
 
 #include "backup/command/kinship.h"
 #include "backup/command/loader.h"
+#include "backup/command/schemas.h"
 #include "backup/command/users.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/room.h"
+#include "catalog/model/schemas.h"
 #include "catalog/model/source_rules.h"
 #include "catalog/model/stacked_views.h"
 #include "partition/clock/client.h"
@@ -331,6 +333,9 @@ std::map<uint32_t, uint32_t> new_ids_of(const catalog::State& original, const ca
   for (const auto& [name, id] : ids_in(original)) {
     if (ids_now.contains(name)) new_ids[id] = ids_now.at(name);
   }
+  for (const auto& [name, schema] : original.schemas) {
+    if (const auto made = catalog::find(present.schemas, name)) new_ids[schema->id] = made->id;
+  }
   return new_ids;
 }
 
@@ -407,6 +412,48 @@ Task<> clear_the_way(const Session& session, const catalog::State& original) {
   }
 }
 
+// Puts the one table that the options name into `kept`, with what comes along.
+void keep_table(const catalog::State& all, const RestoreOptions& options, const Session& session,
+                catalog::State& kept) {
+  const std::string key = key_named(all, options.table);
+  const catalog::QualifiedName new_name = parse_name(all, options.new_name);
+  const auto renamed = [&](auto table, size_t bytes_max) {
+    if (new_name.name.size() > bytes_max)
+      throw Error(sqlstate::kInvalidParameter, "this table's name has at most {} bytes", bytes_max);
+    if (!options.new_name.empty()) table.name = key_of(all, new_name);
+    return table;
+  };
+  if (const auto reference = catalog::find(all.reference_tables, key))
+    return catalog::put(kept.reference_tables, renamed(*reference, catalog::kSqlNameBytesMax));
+  const partition::TablePtr table = all.stream_table(key);
+  if (!table) throw Error(sqlstate::kUndefinedTable, "the backup has no table \"{}\"", options.table);
+  if (table->colocate_with != 0) {
+    throw Error(sqlstate::kInvalidParameter, "\"{}\" is stored with \"{}\", and can only be restored with it",
+                table->name, all.name_of(table->colocate_with).value());
+  }
+  TableDef wanted = renamed(*table, catalog::kSqlNameBytesMax - catalog::kAsideSuffix.size());
+  if (!options.new_name.empty())
+    wanted.ancestry = ancestry_of_copy(wanted.ancestry, session.runtime().random());
+  catalog::put(kept.tables, std::move(wanted));
+  if (!kept.tables.contains(table->name)) return;  // Its views' queries name it.
+  for (const auto& [name, dimension] : all.tables) {
+    if (dimension->colocate_with == table->id) kept.tables[name] = dimension;
+  }
+  for (const auto& [name, view] : all.views) {
+    if (view->table != table->id) continue;
+    const auto other =
+        std::ranges::find_if(view->dimensions, [&](uint32_t id) { return !catalog::find(kept.tables, id); });
+    if (other != view->dimensions.end()) {
+      session.report(
+          fmt::format("View {} is left out, since it joins {}", name, all.name_of(*other).value()));
+      continue;
+    }
+    kept.views.put(name, view);
+    if (const partition::TablePtr saved = catalog::saved_windows_of(all, view->id))
+      kept.tables[saved->name] = saved;
+  }
+}
+
 // All of them or none. Nobody else can have written to them.
 Task<> fill_tables(const Session& session, std::list<TableRestorer>& tables) {
   std::exception_ptr failure;
@@ -427,51 +474,17 @@ Task<> fill_tables(const Session& session, std::list<TableRestorer>& tables) {
 
 }  // namespace
 
-Contents narrowed(Contents contents, const RestoreOptions& options, const Session& session) {
+Contents narrowed(Contents contents, const RestoreOptions& options, const Session& session, uint32_t layout) {
   contents.catalog = upgrade::converted(std::move(contents.catalog));
   give_identities(contents.catalog);
+  if (!contents.catalog.has_schemas() && layout >= 8) catalog::quote_names(contents.catalog);
   if (!options.with_subscriptions) contents.catalog.sources.clear();
   if (options.table.empty()) return contents;
 
-  const catalog::State all = std::exchange(contents.catalog, {});
-  const auto renamed = [&](auto table) {
-    if (!options.new_name.empty()) table.name = options.new_name;
-    return table;
-  };
-  if (const auto reference = catalog::find(all.reference_tables, options.table)) {
-    catalog::put(contents.catalog.reference_tables, renamed(*reference));
-    return contents;
-  }
-  const partition::TablePtr table = all.stream_table(options.table);
-  if (!table) throw Error(sqlstate::kUndefinedTable, "the backup has no table \"{}\"", options.table);
-  if (table->colocate_with != 0) {
-    throw Error(sqlstate::kInvalidParameter, "\"{}\" is stored with \"{}\", and can only be restored with it",
-                table->name, all.name_of(table->colocate_with).value());
-  }
-  if (constexpr size_t kBytesMax = catalog::kSqlNameBytesMax - catalog::kAsideSuffix.size();
-      options.new_name.size() > kBytesMax)
-    throw Error(sqlstate::kInvalidParameter, "a stream table's name has at most {} bytes", kBytesMax);
-  TableDef wanted = renamed(*table);
-  if (!options.new_name.empty())
-    wanted.ancestry = ancestry_of_copy(wanted.ancestry, session.runtime().random());
-  catalog::put(contents.catalog.tables, std::move(wanted));
-  if (!contents.catalog.tables.contains(table->name)) return contents;  // Its views' queries name it.
-  for (const auto& [name, dimension] : all.tables) {
-    if (dimension->colocate_with == table->id) contents.catalog.tables[name] = dimension;
-  }
-  for (const auto& [name, view] : all.views) {
-    if (view->table != table->id) continue;
-    const auto other = std::ranges::find_if(
-        view->dimensions, [&](uint32_t id) { return !catalog::find(contents.catalog.tables, id); });
-    if (other != view->dimensions.end()) {
-      session.report(
-          fmt::format("View {} is left out, since it joins {}", name, all.name_of(*other).value()));
-      continue;
-    }
-    contents.catalog.views.put(name, view);
-    if (const partition::TablePtr saved = catalog::saved_windows_of(all, view->id))
-      contents.catalog.tables[saved->name] = saved;
-  }
+  catalog::State all = std::exchange(contents.catalog, {});
+  all.layout = layout;
+  keep_table(all, options, session, contents.catalog);
+  keep_schemas_in_use(all, contents.catalog);
   return contents;
 }
 
@@ -480,6 +493,7 @@ Task<> restore_contents(const Session& session, Contents contents, Loader& loade
   hold_retentions(contents.catalog);
   const catalog::State& original = contents.catalog;
   co_await clear_the_way(session, original);
+  co_await restore_schemas(session, original);
 
   std::list<TableRestorer> tables;
   for (const auto& [name, table] : original.tables) {
@@ -494,8 +508,9 @@ Task<> restore_contents(const Session& session, Contents contents, Loader& loade
   co_await restore_plain_views(session, original);
   co_await restore_sources(session, original);
   for (TableRestorer& table : tables) co_await table.restore_idle_advance();
-  if (!original.users.empty())
-    co_await restore_users(session, original, new_ids_of(original, co_await session.state()));
+  const std::map<uint32_t, uint32_t> new_ids = new_ids_of(original, co_await session.state());
+  co_await restore_comments(session, original, new_ids);
+  if (!original.users.empty()) co_await restore_users(session, original, new_ids);
   report_held_retentions(original, session.report);
   session.report(fmt::format(
       "Restored {} tables and {} views",

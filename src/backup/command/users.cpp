@@ -1,6 +1,7 @@
 #include "backup/command/users.h"
 
 #include "catalog/model/roles.h"
+#include "catalog/model/schemas.h"
 
 namespace millrace::backup {
 namespace {
@@ -63,7 +64,12 @@ Task<> restore_users(const Session& session, const State& original, std::map<uin
           name, role));
     }
     for (const auto& [relation, rights] : std::exchange(restored.rights, {})) {
-      if (new_ids.contains(relation)) restored.rights[new_ids[relation]] = rights;
+      if (!new_ids.contains(relation)) continue;
+      // A schema that the cluster had already keeps its owner.
+      const uint32_t id = new_ids[relation];
+      const bool has_owner = catalog::find(present.schemas, id) && !catalog::owner_of(present, id).empty();
+      const uint8_t kept = has_owner ? rights & ~catalog::kOwnsSchema : rights;
+      if (kept != 0) restored.rights[id] = kept;
     }
   }
   co_await add(session, std::move(added), present.requires_login());

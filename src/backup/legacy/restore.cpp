@@ -198,8 +198,9 @@ Task<> restore(Session session, RestoreOptions options) {
   if (!document) throw Error(sqlstate::kInvalidParameter, "the directory holds no finished backup");
   const auto manifest = from_stored<Manifest>(*document);
   Contents all = contents_of(manifest);
-  take_erasure_secrets(all.catalog, co_await session.state());
-  Contents contents = narrowed(all, options, session);
+  const catalog::State present = co_await session.state();
+  take_erasure_secrets(all.catalog, present);
+  Contents contents = narrowed(all, options, session, present.layout);
   if (stored_reader(*document).layout() < 3) add_unknown_feeds(contents, session.report);
   LaterBackups later(all);
   co_await later.read(session, nullptr, options, contents.catalog);

@@ -6,6 +6,7 @@
 #include "catalog/access/tombstones.h"
 #include "catalog/model/colocation.h"
 #include "catalog/model/rollups.h"
+#include "catalog/model/schemas.h"
 #include "catalog/model/shards.h"
 #include "catalog/protocol.h"
 #include "partition/clock/client.h"
@@ -51,7 +52,13 @@ std::set<uint32_t> rights_to_fence(const State& before, const Change& change, co
     if (std::ranges::count(std::views::values(alter->memberships), false) > 0)
       relations.insert(kEveryRelation);
   }
+  relations.merge(usage_taken(before, after));
+  for (const AlterSchema* alter : steps_of_kind<AlterSchema>(change)) {
+    if ((alter->revoked_from_all & SchemaDef::kUsage) != 0) relations.insert(alter->id);
+  }
   for (const uint32_t id : auto(relations)) {
+    // Its views may be on any table.
+    if (find(after.schemas, id)) relations.insert(kEveryRelation);
     if (const auto view = find(after.views, id)) relations.insert(view->table);
   }
   for (const auto& [name, table] : after.tables) {
@@ -155,6 +162,22 @@ std::set<uint32_t> tables_of_changed_views(const State& before, const State& aft
   return tables;
 }
 
+// Those of the stream tables and materialized views that have got a namesake in another schema. A search
+// path may now lead to that.
+std::set<uint32_t> tables_with_new_namesakes(const State& before, const State& after) {
+  std::set<uint32_t> tables;
+  if (after.schemas.size() < 2) return tables;
+  for_each_new_key(before, after, [&](uint32_t id, std::string_view /*old_key*/, std::string_view key) {
+    const std::string name = parts_of(after, key).name;
+    for (const std::string& schema : std::views::keys(after.schemas)) {
+      const std::string other = key_of(after, {schema, name});
+      if (const auto table = after.stream_table(other); table && table->id != id) tables.insert(table->id);
+      if (const auto view = after.views.find(other); view && view->id != id) tables.insert(view->table);
+    }
+  });
+  return tables;
+}
+
 // Of a small dimension. A colocated one goes by its table's epoch.
 bool is_closed_alike(const State& before, const State& after, const partition::TablePtr& table) {
   if (!table->valid_from || table->colocate_with != 0) return true;
@@ -173,6 +196,7 @@ partition::TablePtr earlier_version(const State& before, const TableDef& table) 
 void raise_epochs(const State& before, const Change& change, uint32_t layout, State& after) {
   std::set<uint32_t> rights = rights_to_fence(before, change, after);
   if (layout >= 3) rights.merge(tables_of_changed_views(before, after));
+  rights.merge(tables_with_new_namesakes(before, after));
   // Its partitions outlive it, and go by their own table's epoch.
   for (const auto& [name, old] : before.tables) {
     if (old->colocate_with != 0 && !find(after.tables, old->id)) rights.insert(old->colocate_with);
@@ -242,7 +266,8 @@ bool may_take_a_right(const State& before, const State& after) {
     const auto user = find(after.users, named.first);
     return !user || !logs_in_alike(*named.second, *user);
   };
-  return before.users != after.users &&
+  if (!usage_taken(before, after).empty()) return true;
+  return (before.users != after.users || before.schemas != after.schemas) &&
          (!rights_taken(before, after).empty() || std::ranges::any_of(before.users, loses_login) ||
           std::ranges::any_of(after.tables, is_fenced_anew));
 }

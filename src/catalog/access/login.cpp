@@ -75,7 +75,7 @@ class ReadRights::Judge {
   bool is_unchanged(uint32_t id) const {
     if (const auto old = reads_.plain_views.find(id); old != reads_.plain_views.end()) {
       const auto view = find(state_.plain_views, id);
-      return view && view->sql == old->second->sql &&
+      return view && view->sql == old->second->sql && view->search_path == old->second->search_path &&
              std::ranges::equal(view->sources, old->second->sources, {}, &PlainView::Source::id,
                                 &PlainView::Source::id);
     }

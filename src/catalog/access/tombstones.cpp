@@ -23,6 +23,10 @@ std::set<Name> names_taken(const State& before, const State& after) {
   after.views.for_each_change_since(before.views, [&](const Views::Ptr& old, const Views::Ptr& view) {
     if (old && (!view || view->name != old->name)) names.insert({old->name, false});
   });
+  for (const auto& [name, old] : before.schemas) {
+    const auto schema = find(after.schemas, name);
+    if (!schema || schema->id != old->id) names.insert(name_of_schema(name));
+  }
   collect(before.users, after.users, &User::incarnation, true);
   return names;
 }
@@ -37,6 +41,8 @@ bool has_step(const Change& change) {
 }
 
 }  // namespace
+
+Name name_of_schema(const std::string& schema) { return {schema + "."}; }
 
 void add_tombstone(const State& before, State& after) {
   Tombstone tombstone{names_taken(before, after)};
@@ -67,6 +73,7 @@ std::set<Name> names_given_by(const Change& change) {
           if constexpr (std::is_same_v<Kind, CreateView> || std::is_same_v<Kind, PutPlainView>)
             names.insert({step.view.name});
           if constexpr (std::is_same_v<Kind, RenameRelation>) names.insert({step.name});
+          if constexpr (std::is_same_v<Kind, CreateSchema>) names.insert(name_of_schema(step.name));
           if constexpr (std::is_same_v<Kind, CreateUser>) names.insert({step.user.name, true});
         },
         held);
@@ -93,9 +100,13 @@ Task<Result<>> Tombstones::await_named(std::set<Name> names) {
 
 Task<Result<>> Tombstones::await_left_by(const Change& change, uint64_t after) {
   std::set<uint64_t> versions;
-  if (has_step<DropTable, DropView, DropUser, RenameRelation, ResetRetention>(change)) {
+  // Its relations may take the names of any.
+  const bool renames_schema = std::ranges::any_of(
+      steps_of_kind<AlterSchema>(change), [](const AlterSchema* alter) { return alter->name.has_value(); });
+  if (renames_schema ||
+      has_step<DropTable, DropView, DropUser, DropSchema, RenameRelation, ResetRetention>(change)) {
     for (const auto& [version, tombstone] : catalog_.state()->tombstones) {
-      if (version > after) versions.insert(version);
+      if (version > after || renames_schema) versions.insert(version);
     }
   }
   const Result<> outcome = co_await see_through(std::move(versions));

@@ -16,6 +16,8 @@ void add_tombstone(const State& before, State& after);
 
 // The names that a change gives to relations and users.
 std::set<Name> names_given_by(const Change& change);
+// A schema's name ends with a dot here, which no relation's key does.
+Name name_of_schema(const std::string& schema);
 
 class Tombstones {
  public:

@@ -32,6 +32,7 @@ State visible_to(const std::string& user, const State& state) {
   hide_destinations(shown);
   shown.reference_tables.clear();
   shown.tombstones.clear();
+  shown.comments.clear();
   if (user.empty()) return shown;
   shown.authority_salt.clear();
   if (!state.allows(user, Right::kAdmin)) shown.publications.clear();

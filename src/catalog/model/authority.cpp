@@ -7,13 +7,17 @@
 #include "catalog/model/readers.h"
 #include "catalog/model/roles.h"
 #include "catalog/model/rollups.h"
+#include "catalog/model/schemas.h"
 #include "catalog/model/stacked_views.h"
 
 namespace millrace::catalog {
 namespace {
 
+// Whoever creates a table administers it.
+bool is_new(const State& before, uint32_t table) { return table >= before.next_id; }
+
 void require_admin(const State& state, const std::string& user, const std::string& effect, uint32_t table) {
-  if (state.allows(user, Right::kAdmin, table)) return;
+  if (is_new(state, table) || state.allows(user, Right::kAdmin, table)) return;
   throw Error(sqlstate::kNotAllowed, "permission denied: {} needs admin on \"{}\"", effect,
               state.name_of(table).value_or(""));
 }
@@ -26,14 +30,20 @@ void check_saved_windows(const State& state, const std::string& user, const View
 
 void check_drops(const State& before, const std::string& user, const State& after) {
   using enum Dropped::Kind;
+  const auto owns_schema_of = [&](uint32_t relation) {
+    const std::optional<std::string> key = before.name_of(relation);
+    return key && owns(before, user, *schema_of(before, *key));
+  };
   const auto goes_by_admin = [&](uint32_t relation) {
-    return !after.name_of(relation) && before.allows(user, Right::kAdmin, relation);
+    return !after.name_of(relation) &&
+           (before.allows(user, Right::kAdmin, relation) || owns_schema_of(relation));
   };
   for (const auto& [kind, id, name] : dropped_between(before, after)) {
     if (kind == kMaterializedView) check_saved_windows(before, user, *before.views.find(id));
     // Subscriptions and publications have no owners, so only administrators pass.
-    if (before.allows(user, Right::kOwn, id)) continue;
+    if (before.allows(user, Right::kOwn, id) || owns_schema_of(id)) continue;
     // Or any reader could keep a table's administrator from dropping it.
+    if (kind == kMaterializedView && goes_by_admin(before.views.find(id)->table)) continue;
     if (kind == kPlainView && std::ranges::any_of(before.relations_under(id), goes_by_admin)) continue;
     throw Error(sqlstate::kNotAllowed, "permission denied: CASCADE would drop \"{}\", which you may not drop",
                 name);
@@ -41,19 +51,31 @@ void check_drops(const State& before, const std::string& user, const State& afte
 }
 
 void check_new_views(const State& before, const std::string& user, const State& after) {
-  bool creates = std::ranges::any_of(after.plain_views,
-                                     [&](const auto& named) { return named.second->id >= before.next_id; });
   after.views.for_each_change_since(before.views, [&](const Views::Ptr& old, const Views::Ptr& view) {
     if (old) return;
-    creates = true;
     // It gives the table a watermark, which decides what becomes of other users' records.
-    if (before.views.has_any_of(view->table) || before.allows(user, Right::kAdmin, view->table)) return;
+    if (before.views.has_any_of(view->table) || is_new(before, view->table) ||
+        before.allows(user, Right::kAdmin, view->table))
+      return;
     throw Error(sqlstate::kNotAllowed,
                 "permission denied: the first materialized view of \"{}\" needs admin on it",
                 after.name_of(view->table).value_or(""));
   });
-  if (creates && !may_create_views(before, user))
-    throw Error(sqlstate::kNotAllowed, "permission denied for schema public");
+}
+
+// Giving a relation a name takes CREATE on the schema. In the first public, less will do for a view or for a
+// rename.
+void check_new_keys(const State& before, const std::string& user, const State& after) {
+  for_each_new_key(before, after, [&](uint32_t /*id*/, std::string_view old_key, std::string_view key) {
+    const SchemaDef& schema = *schema_of(after, key);
+    const auto known = find(before.schemas, schema.id);
+    if (known && may_create(before, user, *known)) return;
+    const bool is_view = after.views.contains(key) || after.plain_views.contains(key);
+    const bool stays = !old_key.empty() && parts_of(before, old_key).schema == schema.name;
+    if (schema.id == SchemaDef::kFirstPublicId && (stays || (is_view && may_create_views(before, user))))
+      return;
+    throw denied_for_schema(schema.name);
+  });
 }
 
 // Once a table closes time for a dimension, that dimension's backdated rows are set aside for everybody.
@@ -109,6 +131,7 @@ void check_authority(const State& state, const Together& change, uint32_t layout
       continue;
     if (relation == kEveryRelation) throw no_administrator(actor.user);
     if (const std::optional<std::string> name = state.name_of(relation)) throw permission_denied(*name);
+    if (const auto schema = find(state.schemas, relation)) throw denied_for_schema(schema->name);
   }
   if (layout >= 7) return;
   // The one effect that earlier layouts look at.
@@ -129,6 +152,7 @@ void check_effects(const State& before, const Together& change, const State& aft
   const std::string& user = change.authority->actor.user;
   check_drops(before, user, after);
   check_new_views(before, user, after);
+  check_new_keys(before, user, after);
   check_closed_dimensions(before, user, after);
 }
 

@@ -16,6 +16,7 @@
 #include "catalog/model/roles.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/room.h"
+#include "catalog/model/schemas.h"
 #include "catalog/model/shards.h"
 #include "catalog/model/source_rules.h"
 #include "catalog/model/stacked_views.h"
@@ -58,13 +59,14 @@ void add_relation(State& state, auto& defs, Def def) {
 }
 
 // Once for a whole change, which may drop thousands of relations that hundreds of users have rights on.
-void forget_grants_on_dropped(State& state) {
+void forget_grants_and_comments_on_dropped(State& state) {
   std::set<uint32_t> present{kEveryRelation};
   const auto add = [&](const auto&... kinds) {
     (std::ranges::for_each(kinds, [&](const auto& named) { present.insert(named.second->id); }), ...);
   };
-  add(state.tables, state.reference_tables, state.views, state.plain_views);
-  const auto is_dropped = [&](const auto& granted) { return !present.contains(granted.first); };
+  add(state.tables, state.reference_tables, state.views, state.plain_views, state.schemas);
+  const auto is_dropped = [&](const auto& by_id) { return !present.contains(by_id.first); };
+  std::erase_if(state.comments, is_dropped);
   for (auto& [name, user] : state.users) {
     if (std::ranges::none_of(user->rights, is_dropped)) continue;
     User edited = *user;
@@ -101,6 +103,8 @@ void apply_change(State& state, CreateTable create) {
   if (const auto rollup = create.table.rollup;
       rollup && (!find(state.views, rollup->view) || saved_windows_of(state, rollup->view)))
     throw Error(sqlstate::kChangedMeanwhile, "the view was changed by another statement");
+  if (create.table.rollup && state.has_schemas())
+    create.table.name = key_of_saved_windows(state, *state.views.find(create.table.rollup->view));
   create.table.first_lineages = state.lineages();
   if (create.table.erasure_secret == 0)
     create.table.erasure_secret = erasure_secret_for(state, state.next_id);
@@ -243,6 +247,8 @@ void apply_change(State& state, ReplaceView replace) {
     ViewDef revised = *old;
     revised.plan = std::move(view.plan);
     revised.sql = std::move(view.sql);
+    revised.zone = std::move(view.zone);
+    revised.date_style = std::move(view.date_style);
     return put(state.views, std::move(revised));
   }
   if (saved_windows_of(state, view.id)) {
@@ -645,7 +651,11 @@ void remember_lost_owners(const State& before, const Change& change, State& afte
 }  // namespace
 
 std::string fingerprint(const ViewDef& view) { return sha256(view.plan.view()); }
-std::string fingerprint(const PlainView& view) { return sha256(view.sql); }
+std::string fingerprint(const PlainView& view) {
+  std::string meaning = view.sql;
+  for (const std::string& schema : view.search_path) meaning += '\0' + schema;
+  return sha256(meaning);
+}
 
 Grant Grant::decode(Reader& in) {
   return {millrace::decode<std::string>(in),
@@ -678,6 +688,9 @@ void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   if (auto* expected = std::get_if<ExpectOpenFields>(&step)) visit(expected->table);
   if (auto* reset = std::get_if<ResetRetention>(&step)) visit(reset->view);
   if (auto* rename = std::get_if<RenameRelation>(&step)) visit(rename->id);
+  if (auto* alter = std::get_if<AlterSchema>(&step)) visit(alter->id);
+  if (auto* drop = std::get_if<DropSchema>(&step)) visit(drop->id);
+  if (auto* set = std::get_if<SetComments>(&step)) visit(set->id);
   if (auto* given = std::get_if<PutPublication>(&step)) {
     visit(given->publication.id);
     visit(given->publication.view);
@@ -713,6 +726,7 @@ void raise_layout(State& state, uint32_t layout) {
       put(state.sources, std::move(source));
     }
   }
+  if (state.layout < 8 && layout >= 8) quote_names(state);
   const bool begins_readings = state.layout < 8 && layout >= 8;
   state.layout = std::max(state.layout, layout);
   for (const auto& [name, def] : begins_readings ? state.sources : ByName<SourceDef>()) {
@@ -735,8 +749,9 @@ Result<State> changed(State state, const Change& change, uint32_t layout) {
     const State before = state;
     ++state.version;
     std::visit([&](const auto& held) { apply_change(state, held); }, change);
-    if (!steps_of_kind<DropTable>(change).empty() || !steps_of_kind<DropView>(change).empty())
-      forget_grants_on_dropped(state);
+    if (!steps_of_kind<DropTable>(change).empty() || !steps_of_kind<DropView>(change).empty() ||
+        state.schemas != before.schemas)
+      forget_grants_and_comments_on_dropped(state);
     if (state.users != before.users) inherit_rights(state);
     if (layout < 3) return state;
     remember_lost_owners(before, change, state);

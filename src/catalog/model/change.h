@@ -11,6 +11,7 @@ namespace millrace::sqlstate {
 inline constexpr std::string_view kDuplicateTable = "42P07";
 inline constexpr std::string_view kDuplicateObject = "42710";
 inline constexpr std::string_view kUndefinedObject = "42704";
+inline constexpr std::string_view kUndefinedSchema = "3F000";
 inline constexpr std::string_view kInvalidGrant = "0LP01";
 inline constexpr std::string_view kInvalidView = "42P16";
 inline constexpr std::string_view kHasDependents = "2BP01";
@@ -97,7 +98,7 @@ struct ResetRetention {
   uint32_t view = 0;
 };
 
-// A table or view of any kind.
+// A table or view of any kind. Its new key may be in another schema.
 struct RenameRelation {
   uint32_t id = 0;
   std::string name;
@@ -109,6 +110,32 @@ struct DropView {
   Since<2> since_2;
   uint32_t id = 0;  // As in DropTable.
   bool cascade = false;
+};
+
+struct CreateSchema {
+  std::string name;
+  std::string owner;  // Empty if it is the cluster's.
+  uint8_t everybody = 0;
+};
+
+// Changes what is given.
+struct AlterSchema {
+  uint32_t id = 0;
+  std::optional<std::string> name;
+  std::optional<std::string> owner;
+  uint8_t granted_to_all = 0;
+  uint8_t revoked_from_all = 0;
+};
+
+// It must be empty. CASCADE is a step for each of its relations, before this one.
+struct DropSchema {
+  uint32_t id = 0;
+};
+
+// On a schema, table or view. An empty one removes the comment.
+struct SetComments {
+  uint32_t id = 0;
+  Comments comments;
 };
 
 struct CreateSource {
@@ -301,7 +328,8 @@ struct ClearTombstones {
 using Step = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
                           CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
                           Grant, PutPlainView, RenameRelation, ReplaceView, ExpectOpenFields, ResetRetention,
-                          SetLocked, AlterSource, PutPublication, DropPublication, AlterRole>;
+                          SetLocked, AlterSource, PutPublication, DropPublication, AlterRole, CreateSchema,
+                          AlterSchema, DropSchema, SetComments>;
 
 // A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
 // by this number, the second by the next, and so on.
@@ -311,7 +339,7 @@ constexpr bool is_draft_id(uint32_t id) { return id >= kFirstDraftId; }
 // Of the next thing that is created in a transaction which sees `state`.
 inline uint32_t next_draft_id(const State& state) { return std::max(state.next_id, kFirstDraftId); }
 
-// Visits the ids by which a step refers to relations.
+// Visits the ids by which a step refers to relations and schemas.
 void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit);
 
 // The rights that a user has relied on, by the id of a relation or kEveryRelation.
@@ -332,12 +360,12 @@ struct Together {
 };
 
 // Stored by position: add new kinds at the end.
-using Change =
-    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
-                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutNode,
-                 SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together, AddShards, PutPlainView,
-                 NoteReading, GiveUpNodes, ClearTombstones, SetLocked, IssueToken, RevokeToken,
-                 BeginIncarnation, OpenTable, FinalizeUpgrade, AlterRole, RenewPasswords>;
+using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
+                            CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
+                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together,
+                            AddShards, PutPlainView, NoteReading, GiveUpNodes, ClearTombstones, SetLocked,
+                            IssueToken, RevokeToken, BeginIncarnation, OpenTable, FinalizeUpgrade, AlterRole,
+                            RenewPasswords, CreateSchema, AlterSchema, SetComments>;
 
 // The change itself, or those of its steps, if of this kind.
 template <class Kind>

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/model/schemas.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -15,13 +17,15 @@ class Readers {
     if (!view) return may_read_stored(user, relation);
     if (const auto known = known_.find({&user, relation}); known != known_.end()) return known->second;
     const bool needs_grant = view->sources.empty() && layout_ >= 7;
-    const bool may = (!needs_grant && may_read_sources(user, *view)) ||
-                     (user.has(Right::kRead, relation) && owners_may_read(*view));
+    const bool may =
+        may_reach(state_, user, relation) && ((!needs_grant && may_read_sources(user, *view)) ||
+                                              (user.has(Right::kRead, relation) && owners_may_read(*view)));
     return known_[{&user, relation}] = may;
   }
 
  private:
   bool may_read_stored(const User& user, uint32_t relation) const {
+    if (!may_reach(state_, user, relation)) return false;
     const auto view = find(state_.views, relation);
     if (!view) return user.has(Right::kRead, relation);
     return may_read_input(user, *view) || (user.has(Right::kRead, relation) && authors_may_read(*view));
@@ -29,7 +33,7 @@ class Readers {
 
   bool may_read_input(const User& user, const ViewDef& view) const {
     if (view.source != 0) return may_read_stored(user, view.source);
-    const auto may_read_one = [&](uint32_t table) { return user.has(Right::kRead, table); };
+    const auto may_read_one = [&](uint32_t table) { return may_read_stored(user, table); };
     return may_read_one(view.table) && std::ranges::all_of(view.dimensions, may_read_one);
   }
 

@@ -4,16 +4,21 @@
 
 #include "catalog/model/change.h"
 #include "catalog/model/rollups.h"
+#include "catalog/model/schemas.h"
 
 namespace millrace::catalog {
 
 void check_free(const State& state, std::string_view name) {
+  const QualifiedName parts = parts_of(state, name);
+  if (key_of(state, parts) != name)
+    throw Error(sqlstate::kChangedMeanwhile, "the upgrade was finalized while \"{}\" was being named", name);
+  if (!state.schemas.contains(parts.schema)) throw undefined_schema(parts.schema);
   if (state.has_relation(name))
     throw Error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
 }
 
 void check_aside_is_free(const State& state, const std::string& table) {
-  const std::string aside = table + std::string(kAsideSuffix);
+  const std::string aside = with_suffix(state, table, kAsideSuffix);
   if (!state.has_relation(aside)) return;
   throw Error(sqlstate::kDuplicateObject,
               "relation \"{}\" has the name that the table needs for its records set aside", aside);

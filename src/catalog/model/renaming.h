@@ -5,7 +5,7 @@
 
 namespace millrace::catalog {
 
-// Both throw if a relation has the name.
+// Both throw if a relation has the key. The first also throws if there is no such schema.
 void check_free(const State& state, std::string_view name);
 void check_aside_is_free(const State& state, const std::string& table);
 // Throws if it is too long.

@@ -1,8 +1,14 @@
 #include "catalog/model/rollups.h"
 
 #include "catalog/model/change.h"
+#include "catalog/model/names.h"
 
 namespace millrace::catalog {
+namespace {
+
+constexpr std::string_view kSavedSuffix = " (saved windows)";
+
+}  // namespace
 
 partition::TablePtr saved_windows_of(const State& state, uint32_t view) {
   for (const auto& [name, table] : state.tables) {
@@ -18,7 +24,11 @@ bool has_restored_windows(const State& state, partition::TableId table) {
   });
 }
 
-std::string name_of_saved_windows(std::string_view view) { return fmt::format("{} (saved windows)", view); }
+std::string name_of_saved_windows(std::string_view view) { return fmt::format("{}{}", view, kSavedSuffix); }
+
+std::string key_of_saved_windows(const State& state, const ViewDef& view) {
+  return with_suffix(state, view.name, kSavedSuffix);
+}
 
 void follow_rollups(State& state) {
   std::vector<partition::TablePtr> changed;
@@ -31,7 +41,7 @@ void follow_rollups(State& state) {
     const std::optional<Duration> of_records = find(state.tables, view->table)->options.retention;
     const std::optional<Duration> retention =
         of_records && table.rollup->retention ? std::max(of_records, table.rollup->retention) : std::nullopt;
-    const std::string name = name_of_saved_windows(view->name);
+    const std::string name = key_of_saved_windows(state, *view);
     if (table.name == name && table.options.retention == retention) return false;
     const auto edited = std::make_shared<partition::TableDef>(table);
     edited->name = name;

@@ -11,6 +11,8 @@ partition::TablePtr saved_windows_of(const State& state, uint32_t view);
 // saved windows the erasures before that backup had reached.
 bool has_restored_windows(const State& state, partition::TableId table);
 std::string name_of_saved_windows(std::string_view view);
+// What the catalog makes of that name, which differs if the view's has quotes.
+std::string key_of_saved_windows(const State& state, const ViewDef& view);
 
 // Gives each such table its view's name and its retention, and drops those whose view is gone.
 void follow_rollups(State& state);

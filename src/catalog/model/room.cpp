@@ -34,6 +34,7 @@ uint64_t text_bytes_of(const auto& view) {
 uint64_t bytes_of(const ViewDef& view) { return text_bytes_of(view) + view.plan.size(); }
 uint64_t bytes_of(const PlainView& view) {
   uint64_t bytes = text_bytes_of(view) + kBytesPerPart * view.sources.size();
+  for (const std::string& schema : view.search_path) bytes += kBytesPerPart + schema.size();
   for (const PlainView::Source& source : view.sources) {
     for (const std::string& name : source.column_names) bytes += kBytesPerPart + name.size();
   }

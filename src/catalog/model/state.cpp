@@ -4,6 +4,7 @@
 
 #include "catalog/model/readers.h"
 #include "catalog/model/room.h"
+#include "catalog/model/schemas.h"
 #include "format/zone_rules.h"
 
 namespace millrace::catalog {
@@ -145,7 +146,8 @@ consensus::Lineages State::lineages() const {
 }
 
 bool State::has_relation(std::string_view name) const {
-  return id_of(name) || tables.contains(name) || (name.ends_with(kAsideSuffix) && table_of_aside(name));
+  return id_of(name) || tables.contains(name) ||
+         (parts_of(*this, name).name.ends_with(kAsideSuffix) && table_of_aside(name));
 }
 
 partition::TablePtr State::stream_table(std::string_view name) const {
@@ -182,11 +184,13 @@ std::set<uint32_t> State::relations_under(uint32_t relation) const {
   return found;
 }
 
-partition::TablePtr State::table_of_aside(std::string_view name) const {
+partition::TablePtr State::table_of_aside(std::string_view key) const {
+  const auto [schema, name] = parts_of(*this, key);
   // SQL cuts a long name, and so leaves only the suffix's beginning.
   const size_t least = name.size() == kSqlNameBytesMax ? 1 : kAsideSuffix.size();
   for (size_t size = kAsideSuffix.size(); size >= least; --size) {
-    if (name.ends_with(kAsideSuffix.substr(0, size))) return stream_table(name.substr(0, name.size() - size));
+    if (name.ends_with(kAsideSuffix.substr(0, size)))
+      return stream_table(key_of(*this, {schema, name.substr(0, name.size() - size)}));
   }
   return nullptr;
 }
@@ -208,6 +212,8 @@ bool State::allows(std::string_view user, Right right, uint32_t relation) const 
   if (!requires_login()) return true;
   const auto found = find(users, user);
   if (!found) return false;
+  if (right != Right::kLogin && relation != kEveryRelation && !may_reach(*this, *found, relation))
+    return false;
   if ((found->sparing_streams & bit(right)) != 0 && find(tables, relation))
     return (found->granted(relation) & bit(right)) != 0 || found->has(Right::kAdmin, relation);
   if (found->has(right, kEveryRelation)) return true;

@@ -87,6 +87,9 @@ struct ViewDef {
   Since<8> since_8;
   // How it joins each of `dimensions`. Empty if no join is closed on the right.
   std::vector<partition::JoinSides> join_sides;
+  // Of the session that defined it, for printing SQL that means the same. Empty if they are not known.
+  std::string zone;
+  std::string date_style;
 };
 
 // A query with a name, which runs whenever it is read.
@@ -111,6 +114,10 @@ struct PlainView {
   std::vector<Author> authors;
   Since<7> since_7;
   uint32_t layout = 0;  // The newest of the program that defined it, or zero if that is not known.
+  Since<8> since_8;
+  // Where its text looked for names without a schema. Empty if it is from before schemas, and so are the keys
+  // in `sources`.
+  std::vector<std::string> search_path;
 };
 
 // A small table without event time, held whole by every node.
@@ -127,6 +134,23 @@ struct ReferenceTable {
   Since<6> since_6;
   ColumnRules rules;
 };
+
+inline constexpr std::string_view kPublic = "public";
+
+// What PostgreSQL calls a schema. Its relations are those whose keys name it. See names.h and schemas.h.
+struct SchemaDef {
+  static constexpr uint8_t kUsage = bit(Right::kRead);
+  static constexpr uint8_t kCreate = bit(Right::kWrite);
+  // Of the schema public that a cluster begins with. No other id comes near it.
+  static constexpr uint32_t kFirstPublicId = INT32_MAX;
+
+  uint32_t id = 0;
+  std::string name;
+  uint8_t everybody = 0;  // The rights of PUBLIC.
+};
+
+// By column, counted from 1. That on the schema, table or view itself is under 0.
+using Comments = std::map<uint32_t, std::string>;
 
 // A Kafka subscription. See docs/internals/formats/catalog.md for its options.
 struct SourceDef {
@@ -214,6 +238,9 @@ std::shared_ptr<const Def> find(const ByName<Def>& defs, uint32_t id) {
   }
   return nullptr;
 }
+
+// Just public, which everybody may use.
+ByName<SchemaDef> first_schemas();
 
 // As a ByName, and stored as one. There may be many thousands, so neither a copy nor a change nor a search
 // visits them all.
@@ -331,7 +358,7 @@ struct ZoneRules {
 };
 
 // Immutable once shared, so any thread may read it. Tables, reference tables and views share one space of
-// names. Ids start at 1 and are never reused.
+// names, in which each is known by its key (see names.h). Ids start at 1 and are never reused.
 struct State {
   uint64_t cluster = 0;  // Drawn at random by `init`. Zero until the node belongs to a cluster.
   uint64_t version = 0;  // Raised by every change.
@@ -359,12 +386,17 @@ struct State {
   std::map<partition::TableId, LostPartitions> closed;
   ZoneRules zone_rules;
   ByName<PublicationDef> publications;
-  bool all_create_views = true;  // PUBLIC has CREATE on the schema.
+  bool all_create_views = true;  // Everybody may create views in the schema public.
   Since<7> since_7;
   std::vector<std::shared_ptr<const TableReceipts>> dropped_receipts;  // In the order of the drops.
   // What their readers had noted, for a successor in the same group. Of their options only that is left.
   ByName<SourceDef> dropped_sources;
+  Since<8> since_8;
+  ByName<SchemaDef> schemas = first_schemas();
+  std::map<uint32_t, std::shared_ptr<const Comments>> comments;  // By the id of a schema, table or view.
+  std::set<std::string, std::less<>> unquoted_names;  // The keys that got quotes when schemas came.
 
+  bool has_schemas() const { return layout >= 8; }
   // Whether it needs upgrade::converted(). New rules for time zones wait until all nodes have them.
   bool needs_conversion() const;
   // The newest that all nodes read.
@@ -382,7 +414,7 @@ struct State {
   // All that a plain view reads, also through others. Empty for any other relation.
   std::set<uint32_t> relations_under(uint32_t relation) const;
   // The stream table whose records set aside have this name, if any.
-  partition::TablePtr table_of_aside(std::string_view name) const;
+  partition::TablePtr table_of_aside(std::string_view key) const;
 
   // Whether the node holds, or still holds, a replica of the catalog.
   bool is_keeper(const Address& address) const;
@@ -393,7 +425,7 @@ struct State {
   bool requires_login() const { return secured || !users.empty(); }
   // Whether `user` has `right` on a table, reference table or view, or with kEveryRelation on the whole
   // cluster. A right on a table covers its views, and whoever may read all that a plain view reads may read
-  // it.
+  // it. A right on a relation counts only with USAGE on its schema.
   bool allows(std::string_view user, Right right, uint32_t relation = kEveryRelation) const;
 };
 

@@ -1,5 +1,6 @@
 #include "catalog/replication/remote_table.h"
 
+#include "catalog/model/names.h"
 #include "catalog/replication/client.h"
 
 namespace millrace::catalog {
@@ -7,7 +8,7 @@ namespace millrace::catalog {
 Task<> RemoteTable::open(std::string name) {
   const State state = co_await fetch_state_for_names(rpc_, seeds_);
   version_ = state.version;
-  table_ = state.stream_table(name);
+  table_ = state.stream_table(key_named(state, name));
   if (!table_) throw Error(sqlstate::kUndefinedTable, "stream table \"{}\" does not exist", name);
   tasks_.spawn(follow());
 }

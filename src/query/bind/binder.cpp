@@ -4,6 +4,7 @@
 #include "expr/rewrite.h"
 #include "query/bind/column_rules.h"
 #include "query/bind/level.h"
+#include "query/bind/names.h"
 #include "query/bind/subscription_filter.h"
 #include "query/parse/errors.h"
 
@@ -88,10 +89,10 @@ Query bind_query(Binder& binder, const Node& select) {
 
 Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table,
                  const expr::Context& storing) {
+  const std::string key = existing_key(binder.environment, name_in(*insert.relation));
   Project whole;
   for (uint32_t column = 0; column < table.size(); ++column)
-    whole.values.push_back(
-        bind_default(binder.environment, insert.relation->relname, column, table[column].type));
+    whole.values.push_back(bind_default(binder.environment, key, column, table[column].type));
   if (!insert.select_stmt) return {Values{{std::move(whole.values)}}, table};
 
   std::vector<std::string> names;
@@ -118,28 +119,6 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
   binder.infer_parameters(rows.plan);
   if (binder.subscribes) check_subscriptions(rows.plan, false);
   return std::move(rows.plan);
-}
-
-std::string relation_name(std::string_view schema, std::string name) {
-  if (!schema.empty() && schema != "public")
-    unsupported(fmt::format("changing anything in schema \"{}\"", schema));
-  return name;
-}
-
-std::string relation_name(const PgQuery__RangeVar& relation) {
-  check_database(relation.catalogname);
-  return relation_name(relation.schemaname, relation.relname);
-}
-
-void check_database(std::string_view name) {
-  if (!name.empty() && name != "millrace")
-    unsupported(fmt::format("a reference to another database, \"{}\",", name));
-}
-
-std::string schema_in(const std::vector<std::string>& parts) {
-  if (parts.size() > 3) throw Error(code::kSyntax, "improper qualified name (too many dotted names)");
-  if (parts.size() == 3) check_database(parts.front());
-  return parts.size() > 1 ? parts[parts.size() - 2] : "";
 }
 
 Error undefined_relation(std::string_view name) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/access/login.h"
+#include "catalog/model/names.h"
 #include "query/bind/interval_ends.h"
 #include "query/parse/syntax.h"
 #include "query/plan/plan.h"
@@ -23,6 +24,7 @@ struct Environment {
   std::shared_ptr<const catalog::State> catalog_outside_view;
   const std::vector<VirtualTable>* virtual_tables = nullptr;
   FormerColumns* former_columns = nullptr;  // Only inside a plain view.
+  std::vector<std::string> path_in_view;    // Likewise: the search path that it was defined with.
   std::string user;
   int32_t pid = 0;
   Settings settings;
@@ -111,6 +113,8 @@ struct Query {
 
 Query bind_query(Binder& binder, const Node& select);
 
+Error undefined_relation(std::string_view name);
+
 // The rows that an INSERT writes, with all of the table's columns. `storing` converts values to their types.
 Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table,
                  const expr::Context& storing);
@@ -127,15 +131,6 @@ catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_name
 // A condition on the columns of a view, which can use nothing else.
 Statement parse_row_filter(std::string_view condition);
 Expr bind_row_filter(Binder& binder, const Statement& filter, const catalog::ViewDef& view);
-
-// The name of a table or view that a user has made, without "public".
-std::string relation_name(std::string_view schema, std::string name);
-std::string relation_name(const PgQuery__RangeVar& relation);
-// Throws unless it is empty, or names the only database.
-void check_database(std::string_view name);
-// The schema, or "", of a name that has these parts.
-std::string schema_in(const std::vector<std::string>& parts);
-Error undefined_relation(std::string_view name);
 
 // The positions in `table` of the columns that an INSERT or COPY lists; all of them if it lists none.
 std::vector<uint32_t> listed_columns(const Schema& table, const std::vector<std::string>& names);

@@ -2,15 +2,27 @@
 
 #include "query/bind/column_rules.h"
 #include "query/bind/level.h"
+#include "query/bind/names.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {
 
+std::string key_of_target(const Binder& binder, const PgQuery__RangeVar& target) {
+  return existing_key(binder.environment, name_in(target));
+}
+
+// What the statement's columns are qualified with.
+QualifiedName name_of_target(const Binder& binder, const PgQuery__RangeVar& target) {
+  if (target.alias) return {.name = target.alias->aliasname};
+  return parts_of(*binder.environment.catalog, key_of_target(binder, target));
+}
+
 // The rows are stored in the user's table, so no WITH query or system relation of its name may hide it.
 Plan bind_target(Level& level, const ChangeSyntax& change) {
   bind_with(level, change.with, change.statement);
-  std::string schema = "public";
+  std::string schema =
+      parts_of(*level.binder.environment.catalog, key_of_target(level.binder, change.table)).schema;
   PgQuery__RangeVar own = change.table;
   own.schemaname = schema.data();
   auto [plan, scope, lookup] = join_items(level, bind_table(level, own), change.joined, change.where);
@@ -106,8 +118,8 @@ Plan bind_row_changes(Binder& binder, const ChangeSyntax& change) {
   Expr chosen = expr::boolean(true);
   if (change.where)
     chosen = lower(level, plan, level.call("is true", {bind_condition(level, *change.where, {"WHERE"})}));
-  for (const auto& [column, given] :
-       bind_assignments(level, change.assignments, change.table.relname, plan.source_columns, {})) {
+  for (const auto& [column, given] : bind_assignments(
+           level, change.assignments, key_of_target(binder, change.table), plan.source_columns, {})) {
     Expr& value = changed.values[column];
     value = expr::assign(lower(level, plan, level.call("case", {chosen, given, value})), given.type);
   }
@@ -147,13 +159,15 @@ std::optional<Plan> bind_on_conflict(Binder& binder, const PgQuery__InsertStmt& 
   Plan plan(Opaque{"conflicts"}, pair);
   Level level{.binder = binder};
   bind_with(level, insert.with_clause, insert.base);
-  const char* const own_name = target.alias ? target.alias->aliasname : target.relname;
-  for (uint32_t i = 0; i < 2 * width; ++i)
-    level.scope.names.push_back({i < width ? own_name : "excluded", pair[i].name, plan.column(i)});
+  const QualifiedName own = name_of_target(binder, target);
+  for (uint32_t i = 0; i < 2 * width; ++i) {
+    level.scope.names.push_back({i < width ? own.name : "excluded", pair[i].name, plan.column(i)});
+    if (i < width) level.scope.names.back().schema = own.schema;
+  }
 
-  Project all =
-      before_and_after(level, plan, MILLRACE_LIST(clause, target_list), clause.where_clause, target.relname,
-                       table.columns, table.key_is_fixed ? table.key : std::vector<uint32_t>());
+  Project all = before_and_after(level, plan, MILLRACE_LIST(clause, target_list), clause.where_clause,
+                                 key_of_target(binder, target), table.columns,
+                                 table.key_is_fixed ? table.key : std::vector<uint32_t>());
   std::ranges::move(values_in(level.scope, width, width), std::back_inserter(all.values));
   const Expr twice = expr::failure(expr::kBoolean, affected_twice());
   all.values.push_back(expr::call("case", {plan.column(2 * width), twice, expr::boolean(false)}));
@@ -161,12 +175,12 @@ std::optional<Plan> bind_on_conflict(Binder& binder, const PgQuery__InsertStmt& 
 }
 
 Query bind_returning(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table) {
-  const PgQuery__RangeVar& target = *insert.relation;
-  const std::string own_name = target.alias ? target.alias->aliasname : target.relname;
+  const QualifiedName own = name_of_target(binder, *insert.relation);
   OpenQuery returned{Plan(Opaque{"inserted"}, table)};
   Level level{.binder = binder};
   for (uint32_t i = 0; i < table.size(); ++i)
-    level.scope.names.push_back({own_name, table[i].name, returned.plan.column(i)});
+    level.scope.names.push_back(
+        {.table = own.name, .column = table[i].name, .value = returned.plan.column(i), .schema = own.schema});
   for (const Node* node : MILLRACE_LIST(insert, returning_list)) {
     const PgQuery__ResTarget& item = *node->res_target;
     const Nodes parts = is(item.val, PG_QUERY__NODE__NODE_COLUMN_REF)
@@ -177,8 +191,9 @@ Query bind_returning(Binder& binder, const PgQuery__InsertStmt& insert, const Sc
       returned.names.push_back(*item.name ? item.name : column_name_for(*item.val));
       continue;
     }
-    const std::vector<std::string> qualifier = strings_of(parts.first(parts.size() - 1));
-    if (!qualifier.empty() && qualifier.back() != own_name) throw undefined_relation(qualifier.back());
+    const QualifiedName qualifier = qualifier_of(binder.environment, parts);
+    if (!qualifier.name.empty() && !level.scope.has_table(qualifier))
+      throw undefined_relation(qualifier.text());
     binder.note_copy(table.size());
     std::ranges::move(returned.plan.columns(), std::back_inserter(returned.values));
     std::ranges::transform(table, std::back_inserter(returned.names), &Field::name);

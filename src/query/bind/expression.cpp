@@ -62,17 +62,18 @@ Expr bind_column(Level& level, const PgQuery__ColumnRef& reference) {
   const Nodes fields = MILLRACE_LIST(reference, fields);
   refuse_if(is(fields.back(), PG_QUERY__NODE__NODE_A_STAR), "a whole row as a value");
   const std::vector<std::string> parts = strings_of(fields);
-  const std::string table = parts.size() > 1 ? parts[parts.size() - 2] : "";
+  const catalog::QualifiedName table = qualifier_of(level.binder.environment, fields);
   for (Level* owner = &level; owner; owner = owner->outer) {
+    const bool has_table = !table.name.empty() && owner->scope.has_table(table);
     if (const Scope::Name* name = owner->scope.find(table, parts.back()))
       return mention(level, *owner, name->value);
-    if (!table.empty() && owner->scope.has_table(table)) {
-      throw Error(code::kUndefinedColumn, "column {}.{} does not exist", table, parts.back());
+    if (has_table) {
+      throw Error(code::kUndefinedColumn, "column {}.{} does not exist", table.name, parts.back());
     }
   }
-  if (!table.empty())
-    throw Error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", table);
-  refuse_if(level.scope.has_table(parts.back()), "a whole row as a value");
+  if (!table.name.empty())
+    throw Error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", table.text());
+  refuse_if(level.scope.has_table({.name = parts.back()}), "a whole row as a value");
   throw Error(code::kUndefinedColumn, "column \"{}\" does not exist", parts.back());
 }
 

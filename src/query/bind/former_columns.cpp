@@ -47,6 +47,15 @@ constexpr Former kFormer[] = {
     {5, "pg_catalog.pg_type",
      "oid typname typlen typarray typnamespace typtype typnotnull typtypmod typbasetype typcollation typelem "
      "typrelid typdelim"},
+    {7, "information_schema.schemata", "schema_name catalog_name"},
+    {7, "pg_catalog.pg_class",
+     "oid relname relnamespace relkind relam relhasindex relvisible reloptions reldefinition relacl relowner "
+     "relchecks relhasrules relhassubclass relhastriggers relrowsecurity relforcerowsecurity relispartition "
+     "reltablespace reloftype reltoastrelid relpersistence relreplident reltuples relpages"},
+    {7, "pg_catalog.pg_matviews", "schemaname matviewname definition"},
+    {7, "pg_catalog.pg_namespace", "nspname oid"},
+    {7, "pg_catalog.pg_tables", "schemaname tablename"},
+    {7, "pg_catalog.pg_views", "schemaname viewname definition"},
     {7, "millrace.publications",
      "publication view_name connector destination topic node state error sent_through lag rows_sent"},
     {7, "millrace.tables",

@@ -30,9 +30,19 @@ void shift(Scope& scope, uint32_t distance) {
   for (Expr& value : scope.record_order) value = shift_columns(value, distance);
 }
 
+catalog::QualifiedName table_before_last(Nodes fields) {
+  const std::vector<std::string> parts = strings_of(fields.first(fields.size() - 1));
+  return {parts.size() > 1 ? parts[parts.size() - 2] : "", parts.empty() ? "" : parts.back()};
+}
+
 Scope side_by_side(Scope left, const Scope& right) {
   for (const Scope::Name& name : right.names) {
-    if (!name.table.empty() && left.has_table(name.table)) {
+    // Tables of two schemas may have one name.
+    const auto clashes = [&](const Scope::Name& other) {
+      return other.table == name.table &&
+             (other.schema == name.schema || other.schema.empty() || name.schema.empty());
+    };
+    if (!name.table.empty() && std::ranges::any_of(left.names, clashes)) {
       throw Error(code::kDuplicateAlias, "table name \"{}\" specified more than once", name.table);
     }
   }
@@ -286,12 +296,12 @@ class FromBinder {
 
 }  // namespace
 
-const Scope::Name* Scope::find(std::string_view table, std::string_view column) const {
+const Scope::Name* Scope::find(const catalog::QualifiedName& table, std::string_view column) const {
   for (const bool is_hidden : {false, true}) {
     const Name* found = nullptr;
     for (const Name& name : names) {
       if (name.is_hidden != is_hidden || name.column != column) continue;
-      if (table.empty() ? name.needs_table : name.table != table) continue;
+      if (table.name.empty() ? name.needs_table : !name.is_of(table)) continue;
       if (found) throw Error(code::kAmbiguousColumn, "column reference \"{}\" is ambiguous", column);
       found = &name;
     }
@@ -304,12 +314,26 @@ const Scope::Name* Scope::find(const Node& node) const {
   if (!is(&node, PG_QUERY__NODE__NODE_COLUMN_REF)) return nullptr;
   const Nodes fields = MILLRACE_LIST(*node.column_ref, fields);
   if (is(fields.back(), PG_QUERY__NODE__NODE_A_STAR)) return nullptr;
-  const std::vector<std::string> parts = strings_of(fields);
-  return find(parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back());
+  return find(table_before_last(fields), fields.back()->string->sval);
 }
 
-bool Scope::has_table(std::string_view table) const {
-  return std::ranges::count(names, table, &Name::table) > 0;
+bool Scope::has_table(const catalog::QualifiedName& table) const {
+  constexpr std::string_view kAmbiguousAlias = "42P09";
+  const Name* found = nullptr;
+  for (const Name& name : names) {
+    if (!name.is_of(table)) continue;
+    if (found && found->schema != name.schema)
+      throw Error(kAmbiguousAlias, "table reference \"{}\" is ambiguous", table.name);
+    found = &name;
+  }
+  return found != nullptr;
+}
+
+catalog::QualifiedName qualifier_of(const Environment& environment, Nodes fields) {
+  catalog::QualifiedName table = table_before_last(fields);
+  // A view from before schemas may have anything there.
+  if (!environment.catalog->has_schemas()) table.schema.clear();
+  return table;
 }
 
 Relation bind_from(Level& level, Nodes items, const Node* where) {

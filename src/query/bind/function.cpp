@@ -1,6 +1,8 @@
 // Function calls: plain, aggregate, and those that describe the session.
 #include "expr/rewrite.h"
+#include "format/array.h"
 #include "query/bind/level.h"
+#include "query/bind/names.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -11,12 +13,24 @@ std::optional<std::string> session_fact(const Environment& environment, std::str
     return environment.user;
   }
   if (name == "current_database" || name == "current_catalog") return "millrace";
-  if (name == "current_schema")
-    return environment.settings.show("search_path") == "pg_catalog" ? "pg_catalog" : "public";
   if (name == "pg_advisory_unlock_all") return "";  // Connection pools call it, and there are no locks.
   if (name == "version")
     return fmt::format("PostgreSQL {} (Millrace)", environment.settings.show("server_version"));
   return std::nullopt;
+}
+
+Expr current_schema(const Binder& binder) {
+  refuse_if(binder.defines_transform, "current_schema in a transform");
+  const std::vector<std::string> path = session_path(binder.environment, false);
+  return path.empty() ? expr::null(expr::kText) : expr::text(path.front());
+}
+
+// current_schemas(include_implicit). There is no type for arrays, so it gives the text of one.
+Expr current_schemas(Binder& binder, const Node& argument) {
+  const std::optional<Expr> implicit = binder.constant(argument, expr::kBoolean, "current_schemas");
+  if (!implicit || implicit->is_null()) return expr::null(expr::kText);
+  const std::vector<std::string> path = session_path(binder.environment, *implicit == expr::boolean(true));
+  return expr::text(format::print_array(std::vector<format::ArrayElement>(path.begin(), path.end())));
 }
 
 // current_setting(name [, missing_ok])
@@ -147,6 +161,8 @@ Expr bind_function(Level& level, const PgQuery__FuncCall& call, Clause clause) {
   if (name == "generate_series") return bind_series_as_value(level, args, clause);
   if (name == "current_setting" && !args.empty() && level.context().now)
     return current_setting(level.binder, args);
+  if (name == "current_schemas" && args.size() == 1 && level.context().now)
+    return current_schemas(level.binder, *args.front());
   if (name == "set_config") return set_config(level, call, clause);
   if (args.empty()) return bind_keyword_function(level, name);
   return level.call(name, bind_exprs(level, args, clause));
@@ -155,6 +171,7 @@ Expr bind_function(Level& level, const PgQuery__FuncCall& call, Clause clause) {
 Expr bind_keyword_function(const Level& level, const std::string& name) {
   if (name == "pg_backend_pid" && level.context().now)
     return expr::constant(expr::kInteger, level.binder.environment.pid);
+  if (name == "current_schema") return current_schema(level.binder);
   const std::optional<std::string> fact = session_fact(level.binder.environment, name);
   refuse_if(fact && level.binder.defines_transform, name + " in a transform");
   return fact ? expr::text(*fact) : level.call(name, {});

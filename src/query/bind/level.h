@@ -19,18 +19,30 @@ struct Scope {
     bool in_key = false;       // Part of its table's primary key.
     bool is_hidden = false;    // Left out of `*`, and found only if no other column has the name.
     Modifier modifier;
+    std::string schema;  // Of its table, unless that has an alias or is no relation.
+
+    bool is_of(const catalog::QualifiedName& qualifier) const {
+      return table == qualifier.name && (qualifier.schema.empty() || schema == qualifier.schema);
+    }
   };
 
   // Throws if there are several.
-  const Name* find(std::string_view table, std::string_view column) const;
+  const Name* find(const catalog::QualifiedName& table, std::string_view column) const;
+  const Name* find(std::string_view table, std::string_view column) const {
+    return find(catalog::QualifiedName{.name = std::string(table)}, column);
+  }
   const Name* find(const Node& node) const;  // Null unless it is just a column's name.
-  bool has_table(std::string_view table) const;
+  // Throws if tables of two schemas have that name, and it does not say which.
+  bool has_table(const catalog::QualifiedName& table) const;
 
   std::vector<Name> names;
   // The event time and the rest of the key, if the rows are one stream table's: what first() and last() go
   // by.
   std::vector<Expr> record_order;
 };
+
+// What stands before the last part of a column's name, or before its `*`.
+catalog::QualifiedName qualifier_of(const Environment& environment, Nodes fields);
 
 struct Relation {
   Plan plan;

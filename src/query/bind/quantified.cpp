@@ -48,7 +48,9 @@ Elements bind_array(Level& level, const Node& node, Type tested, Clause clause) 
   } else if (is(array, PG_QUERY__NODE__NODE_PARAM_REF)) {
     elements = bind_array_parameter(level, *array, type, tested);
   } else {
-    refuse_if(!is(array, PG_QUERY__NODE__NODE_A_CONST),
+    const bool lists_schemas =
+        is(array, PG_QUERY__NODE__NODE_FUNC_CALL) && column_name_for(*array) == "current_schemas";
+    refuse_if(!is(array, PG_QUERY__NODE__NODE_A_CONST) && !lists_schemas,
               "ANY or ALL over anything but ARRAY[...], a literal, a parameter or a subquery");
     elements = elements_of(bind_expr(level, *array, clause));
   }

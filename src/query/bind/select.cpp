@@ -163,7 +163,7 @@ class SelectBinder {
       Relation rows =
           name_relation(level_.binder, std::move(query.plan), "", std::move(query.names), nullptr);
       level_.scope = std::move(rows.scope);
-      add_all_columns("");
+      add_all_columns({});
       return std::move(rows.plan);
     }
     level_.has_grouping_sets =
@@ -188,7 +188,7 @@ class SelectBinder {
       if (is(fields.back(), PG_QUERY__NODE__NODE_A_STAR)) {
         if (select_.n_from_clause == 0 && fields.size() == 1)
           throw Error(code::kSyntax, "SELECT * with no tables specified is not valid");
-        return add_all_columns(fields.size() > 1 ? fields[fields.size() - 2]->string->sval : "");
+        return add_all_columns(qualifier_of(level_.binder.environment, fields));
       }
     }
     syntax_.push_back(target.val);
@@ -199,12 +199,13 @@ class SelectBinder {
     modifiers_.push_back(modifier_of(level_.scope, *target.val));
   }
 
-  void add_all_columns(std::string_view table) {
+  void add_all_columns(const catalog::QualifiedName& table) {
     Level* owner = &level_;
-    while (!table.empty() && owner && !owner->scope.has_table(table)) owner = owner->outer;
-    if (!owner) throw Error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", table);
+    while (!table.name.empty() && owner && !owner->scope.has_table(table)) owner = owner->outer;
+    if (!owner)
+      throw Error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", table.text());
     for (const Scope::Name& name : owner->scope.names) {
-      if (name.is_hidden || (table.empty() ? name.needs_table : name.table != table)) continue;
+      if (name.is_hidden || (table.name.empty() ? name.needs_table : !name.is_of(table))) continue;
       values_.push_back(mention(level_, *owner, name.value));
       names_.push_back(name.column);
       syntax_.push_back(nullptr);
@@ -298,13 +299,14 @@ class SelectBinder {
       for_each_expr(window, note);
     }
 
-    std::map<std::string, bool> has_whole_key;
+    std::map<std::pair<std::string, std::string>, bool> has_whole_key;
     const auto is_key = [&](const Scope::Name& name) { return std::ranges::count(keys, name.value) > 0; };
     for (const Scope::Name& name : level_.scope.names) {
-      if (name.in_key) has_whole_key.try_emplace(name.table, true).first->second &= is_key(name);
+      if (name.in_key)
+        has_whole_key.try_emplace({name.schema, name.table}, true).first->second &= is_key(name);
     }
     for (const Scope::Name& name : level_.scope.names) {
-      if (has_whole_key[name.table] && used.contains(name.value.index) && !is_key(name))
+      if (has_whole_key[{name.schema, name.table}] && used.contains(name.value.index) && !is_key(name))
         keys.push_back(name.value);
     }
   }

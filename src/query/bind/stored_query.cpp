@@ -3,6 +3,7 @@
 #include "base/handle.h"
 #include "query/bind/former_columns.h"
 #include "query/bind/level.h"
+#include "query/bind/names.h"
 #include "query/bind/stacked_windows.h"
 #include "query/bind/view_joins.h"
 #include "query/exec/core/stage.h"
@@ -44,18 +45,6 @@ void add_source(const PlainView::Source& source, const auto& defs, Schema Def::*
   } else {
     known[source.name] = def;
   }
-}
-
-// The relations that a view reads, as its text means them. There are no users, so all may be read.
-std::shared_ptr<const catalog::State> catalog_within(const PlainView& view, const catalog::State& whole) {
-  const auto known = std::make_shared<catalog::State>();
-  for (const PlainView::Source& source : view.sources) {
-    add_source(source, whole.tables, &partition::TableDef::schema, known->tables);
-    add_source(source, whole.reference_tables, &catalog::ReferenceTable::columns, known->reference_tables);
-    add_source(source, whole.plain_views, &PlainView::columns, known->plain_views);
-    add_source(source, whole.views, &catalog::ViewDef::columns, known->views);
-  }
-  return known;
 }
 
 // Binds a stored query under another environment, which leaves no trace in the statement's.
@@ -122,6 +111,29 @@ Plan windowed_input(Binder& binder, const catalog::ViewDef& view, const ViewPlan
 
 }  // namespace
 
+std::shared_ptr<const catalog::State> catalog_within(const PlainView& view, const catalog::State& whole) {
+  const auto known = std::make_shared<catalog::State>();
+  if (!view.search_path.empty()) known->layout = whole.layout;
+  for (const PlainView::Source& source : view.sources) {
+    add_source(source, whole.tables, &partition::TableDef::schema, known->tables);
+    add_source(source, whole.reference_tables, &catalog::ReferenceTable::columns, known->reference_tables);
+    add_source(source, whole.plain_views, &PlainView::columns, known->plain_views);
+    add_source(source, whole.views, &catalog::ViewDef::columns, known->views);
+  }
+  // A string may have given one of them by its name from before schemas, unless that was in doubt.
+  for (const PlainView::Source& source : view.sources) {
+    const auto [schema, name] = parts_of(*known, source.name);
+    if (schema == catalog::kPublic && !known->has_relation(key_named(*known, name)))
+      known->unquoted_names.insert(name);
+  }
+  return known;
+}
+
+std::vector<std::string> path_within(const PlainView& view) {
+  if (!view.search_path.empty()) return view.search_path;
+  return {"pg_catalog", std::string(catalog::kPublic)};
+}
+
 PlainView define_plain_view(Binder& binder, const Statement& create) {
   const PgQuery__ViewStmt& tree = *create.tree().view_stmt;
   refuse_if(std::string_view(tree.view->relpersistence) != "p", "a TEMPORARY view");
@@ -138,16 +150,19 @@ PlainView define_plain_view(Binder& binder, const Statement& create) {
   refuse_if(binder.subscribes, "subscribe() in a view");
   rename_columns(query.names, MILLRACE_LIST(tree, aliases));
   listed_columns(query.columns(), query.names);  // Refuses a name that is repeated.
-  PlainView view{.name = relation_name(*tree.view),
+  PlainView view{.name = new_key(environment, name_in(*tree.view)),
                  .sql = std::string(create.text()),
                  .columns = query.columns(),
                  .zone = environment.context.zone,
                  .date_style = environment.settings.show("DateStyle"),
                  .layout = newest_layout()};
+  if (environment.catalog->has_schemas()) view.search_path = session_path(environment, true);
   for (const auto& [id, name] : environment.relations_used) {
     // Once stored, it would take the bare name for this source.
-    refuse_if(environment.bare_system_names.contains(name),
-              fmt::format("a view of public.{0} that names pg_catalog.{0} without its schema", name));
+    const QualifiedName parts = parts_of(*environment.catalog, name);
+    refuse_if(
+        environment.bare_system_names.contains(parts.name),
+        fmt::format("a view of {} that names the system's {} without its schema", parts.text(), parts.name));
     view.sources.push_back({id, name, width_of(*environment.catalog, id)});
     if (const auto table = catalog::find(environment.catalog->reference_tables, id))
       std::ranges::transform(table->columns, std::back_inserter(view.sources.back().column_names),
@@ -161,6 +176,7 @@ Query bind_plain_view(Binder& binder, const PlainView& view) {
   Environment inner = binder.environment;
   inner.catalog_outside_view = inner.whole_catalog();
   inner.catalog = catalog_within(view, *inner.catalog_outside_view);
+  inner.path_in_view = path_within(view);
   inner.context.zone = view.zone;
   inner.context.table_zone.reset();
   inner.context.date_order = date_order_in(view.date_style);

@@ -11,6 +11,12 @@ catalog::PlainView define_plain_view(Binder& binder, const Statement& create);
 // Needs no right on what the view reads.
 Query bind_plain_view(Binder& binder, const catalog::PlainView& view);
 
+// The relations that a view reads, as its text means them. There are no users, so all may be read.
+std::shared_ptr<const catalog::State> catalog_within(const catalog::PlainView& view,
+                                                     const catalog::State& whole);
+// The schemas in which its text looks for them.
+std::vector<std::string> path_within(const catalog::PlainView& view);
+
 // A ViewScan, unless only the session that is creating the view knows of it. None of its windows is then
 // final.
 Plan bind_materialized_view(Binder& binder, const catalog::Views::Ptr& def);

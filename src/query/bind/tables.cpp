@@ -2,11 +2,13 @@
 #include <fmt/ranges.h>
 
 #include "base/finalized.h"
+#include "catalog/model/schemas.h"
 #include "expr/types.h"
 #include "format/zone.h"
 #include "query/bind/as_of.h"
 #include "query/bind/former_columns.h"
 #include "query/bind/level.h"
+#include "query/bind/names.h"
 #include "query/bind/stacked_windows.h"
 #include "query/bind/stored_query.h"
 #include "query/bind/window_spec.h"
@@ -68,31 +70,33 @@ std::optional<Relation> find_with_query(Level& level, const std::string& name, c
   return std::nullopt;
 }
 
-std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
+std::optional<Relation> find_in_catalog(Binder& binder, const std::string& schema, const std::string& name,
                                         const PgQuery__Alias* alias) {
   const catalog::State& state = *binder.environment.catalog;
-  if (const auto table = state.stream_table(name)) return scan(binder, table, false, name, alias);
-  if (const auto view = catalog::find(state.views, name)) {
-    binder.environment.require(Right::kRead, view->id, name);
+  if (!state.has_schemas() && schema != catalog::kPublic) return std::nullopt;
+  const std::string key = key_of(state, {schema, name});
+  if (const auto table = state.stream_table(key)) return scan(binder, table, false, name, alias);
+  if (const auto view = catalog::find(state.views, key)) {
+    binder.environment.require(Right::kRead, view->id, key);
     if (const auto table = catalog::find(state.tables, view->table)) table->check_is_whole();
     binder.reads_records = true;
     Relation windows = named(binder, bind_materialized_view(binder, view), name, alias);
     windows.scope.names.back().is_hidden = true;
     return windows;
   }
-  if (const auto table = catalog::find(state.reference_tables, name)) {
-    binder.environment.require(Right::kRead, table->id, name);
+  if (const auto table = catalog::find(state.reference_tables, key)) {
+    binder.environment.require(Right::kRead, table->id, key);
     binder.needs_confirmed_catalog = true;
     Relation rows =
         named(binder, Plan(reference_rows(table, table->columns.size()), table->columns), name, alias);
     mark_columns(rows.scope, table->key, table->rules);
     return rows;
   }
-  if (const auto view = catalog::find(state.plain_views, name)) {
-    binder.environment.require(Right::kRead, view->id, name);
+  if (const auto view = catalog::find(state.plain_views, key)) {
+    binder.environment.require(Right::kRead, view->id, key);
     return name_relation(binder, bind_plain_view(binder, *view), name, alias);
   }
-  const partition::TablePtr table = state.table_of_aside(name);
+  const partition::TablePtr table = state.table_of_aside(key);
   return table ? std::optional(scan(binder, table, true, name, alias)) : std::nullopt;
 }
 
@@ -100,10 +104,10 @@ std::optional<Relation> find_virtual(Binder& binder, std::string_view schema, co
                                      const PgQuery__Alias* alias) {
   const Environment& environment = binder.environment;
   for (const VirtualTable& table : *environment.virtual_tables) {
-    if (table.name != name || table.schema != (schema.empty() ? "pg_catalog" : schema)) continue;
-    if (schema.empty()) environment.bare_system_names.insert(name);
+    if (table.name != name || table.schema != schema) continue;
     const auto open = [rows = table.rows, batches = table.batches,
-                       viewer = Viewer{environment.user, environment.whole_catalog()}](Run& run) {
+                       viewer = Viewer{environment.user, environment.whole_catalog(),
+                                       session_path(environment, true)}](Run& run) {
       if (run.rights) run.rights->rely_on_all(*viewer.catalog);
       return batches ? open_batches(batches(viewer)) : open_rows([rows, viewer] { return rows(viewer); });
     };
@@ -119,19 +123,29 @@ bool is_in_stored_view(const Level& level) {
   return level.binder.environment.catalog_outside_view != nullptr;
 }
 
-Relation find_relation(Level& level, std::string_view schema, const std::string& name,
-                       const PgQuery__Alias* alias) {
-  std::optional<Relation> found;
-  if (schema.empty()) found = find_with_query(level, name, alias);
-  // The system's own come first. A stored view knows only the relations that it was made from.
-  if (!found && !is_in_stored_view(level)) found = find_virtual(level.binder, schema, name, alias);
-  const bool searches_public =
-      is_in_stored_view(level) || level.binder.environment.settings.show("search_path") != "pg_catalog";
-  if (!found && (schema.empty() ? searches_public : schema == "public"))
-    found = find_in_catalog(level.binder, name, alias);
-  if (!found) found = find_virtual(level.binder, schema, name, alias);
-  if (!found) throw undefined_relation(schema.empty() ? name : fmt::format("{}.{}", schema, name));
-  return std::move(*found);
+Relation find_relation(Level& level, const QualifiedName& name, const PgQuery__Alias* alias) {
+  if (std::optional<Relation> query =
+          name.schema.empty() ? find_with_query(level, name.name, alias) : std::nullopt)
+    return std::move(*query);
+  Binder& binder = level.binder;
+  std::vector<std::string> path = schemas_to_search(binder.environment, name);
+  // A stored view knows only the relations that it was made from. No system relation of a later release may
+  // hide them.
+  if (is_in_stored_view(level)) {
+    const std::vector<std::string> given = path;
+    std::erase_if(path, catalog::is_system_schema);
+    std::ranges::copy_if(given, std::back_inserter(path), catalog::is_system_schema);
+  }
+  for (const std::string& schema : path) {
+    const bool is_system = catalog::is_system_schema(schema);
+    std::optional<Relation> found = is_system ? find_virtual(binder, schema, name.name, alias)
+                                              : find_in_catalog(binder, schema, name.name, alias);
+    if (!found) continue;
+    if (is_system && name.schema.empty()) binder.environment.bare_system_names.insert(name.name);
+    for (Scope::Name& column : found->scope.names) column.schema = alias ? "" : schema;
+    return std::move(*found);
+  }
+  throw undefined_relation(name.text());
 }
 
 // The arguments of a call, by the names of the function's parameters. Those not given are null.
@@ -160,6 +174,15 @@ std::vector<std::string> name_argument(Binder& binder, const Node& node) {
   const std::optional<Expr> name = binder.constant(node, expr::kText, "a name");
   refuse_if(!name, "a parameter as the name of a table or view");
   return {name->value.value_or("")};
+}
+
+// Likewise, for a table or view.
+QualifiedName relation_argument(Binder& binder, const Node& node) {
+  std::vector<std::string> parts = name_argument(binder, node);
+  if (!is(&node, PG_QUERY__NODE__NODE_COLUMN_REF))
+    return parse_name(*binder.environment.catalog, parts.front());
+  if (parts.size() == 3 && binder.environment.catalog_outside_view) parts.erase(parts.begin());
+  return name_in(parts);
 }
 
 std::optional<std::string> text_argument(Binder& binder, const Node* node) {
@@ -202,9 +225,8 @@ bool is_closed_right(Binder& binder, const Node* argument) {
 Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, const PgQuery__Alias* alias) {
   Binder& binder = level.binder;
   const std::vector<const Node*> args = window_arguments(binder, call, hops);
-  std::vector<std::string> table = name_argument(binder, *args[0]);
-  if (table.size() == 3 && is_in_stored_view(level)) table.erase(table.begin());
-  Relation rows = find_relation(level, schema_in(table), table.back(), nullptr);
+  const QualifiedName table = relation_argument(binder, *args[0]);
+  Relation rows = find_relation(level, table, nullptr);
   if (const auto* scan = std::get_if<ViewScan>(&rows.plan.source); scan && rows.plan.ops.empty())
     rows.scope.record_order = order_of_rows(*scan->view);
   const std::string column = name_argument(binder, *args[1]).back();
@@ -231,7 +253,8 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   columns.reserve(rows.plan.width());
   for (const Scope::Name& name : rows.scope.names) columns.push_back(name.column);
   columns.insert(columns.end(), {"window_start", "window_end"});
-  Relation windowed = name_relation(binder, std::move(rows.plan), table.back(), std::move(columns), alias);
+  Relation windowed = name_relation(binder, std::move(rows.plan), table.name, std::move(columns), alias);
+  for (Scope::Name& name : windowed.scope.names) name.schema = alias ? "" : time->schema;
   for (size_t i = 0; i < rows.scope.names.size(); ++i) {
     Scope::Name& name = windowed.scope.names[i];
     name.modifier = rows.scope.names[i].modifier;
@@ -247,9 +270,8 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
 
 Relation bind_as_of(Level& level, const PgQuery__FuncCall& call, const PgQuery__Alias* alias) {
   const std::vector<const Node*> args = arrange(call, "AS_OF", {"dimension", "time", "closed"}, 2);
-  std::vector<std::string> table = name_argument(level.binder, *args[0]);
-  if (table.size() == 3 && is_in_stored_view(level)) table.erase(table.begin());
-  Relation dimension = find_relation(level, schema_in(table), table.back(), alias);
+  const QualifiedName table = relation_argument(level.binder, *args[0]);
+  Relation dimension = find_relation(level, table, alias);
   // At a level of its own, columns to its left are outer values.
   Level inner{.binder = level.binder, .outer = &level};
   Expr time = bind_expr(inner, *args[1], {"functions in FROM"});
@@ -260,22 +282,21 @@ Relation bind_as_of(Level& level, const PgQuery__FuncCall& call, const PgQuery__
   level.binder.infer_parameters(time);
   if (args[2] != nullptr) refuse_until_finalized("closed in AS_OF");
   if (is_closed_right(level.binder, args[2])) time = expr::call(window::kJustBefore, {std::move(time)});
-  Relation rows = rows_in_force(std::move(dimension), table.back(), time);
+  Relation rows = rows_in_force(std::move(dimension), table.text(), time);
   // Nobody can be asked for `closed` while it is refused.
   if (const auto column = column_under_casts(*args[1]); column && args[2] == nullptr && is_finalized())
-    level.binder.interval_ends.note_join(table.back(), *column, is_in_stored_view(level));
+    level.binder.interval_ends.note_join(table.name, *column, is_in_stored_view(level));
   add_scalars(inner, rows.plan);
   return rows;
 }
 
 Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const PgQuery__Alias* alias) {
   const std::vector<const Node*> args = arrange(call, "subscribe", {"view", "emit", "after", "since"}, 1);
-  const std::vector<std::string> parts = name_argument(binder, *args[0]);
-  const std::string& name = parts.back();
-  if (const std::string schema = schema_in(parts); !schema.empty() && schema != "public")
-    throw undefined_relation(fmt::format("{}.{}", schema, name));
+  const QualifiedName given = relation_argument(binder, *args[0]);
+  const std::string name =
+      catalog::is_system_schema(given.schema) ? "" : find_key(binder.environment, given).value_or("");
   const auto view = catalog::find(binder.environment.catalog->views, name);
-  if (!view) throw Error(sqlstate::kUndefinedTable, "materialized view \"{}\" does not exist", name);
+  if (!view) throw Error(sqlstate::kUndefinedTable, "materialized view \"{}\" does not exist", given.text());
   binder.environment.require(Right::kRead, view->id, name);
 
   refuse_if(catalog::is_draft_id(view->plan_id()),
@@ -333,8 +354,9 @@ Relation bind_unnest(Level& level, const PgQuery__RangeFunction& function, const
 }  // namespace
 
 Relation bind_table(Level& level, const PgQuery__RangeVar& table) {
-  if (!is_in_stored_view(level)) check_database(table.catalogname);
-  return find_relation(level, table.schemaname, table.relname, table.alias);
+  return find_relation(
+      level, is_in_stored_view(level) ? QualifiedName{table.schemaname, table.relname} : name_in(table),
+      table.alias);
 }
 
 Plan bind_series(Level& level, Nodes nodes) {

@@ -4,14 +4,42 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "query/bind/names.h"
+
 namespace millrace::query {
 namespace {
 
 using Actions = std::vector<audit::Action>;
 
-std::string name_of(const PgQuery__RangeVar* relation) {
-  return relation != nullptr ? relation->relname : "";
-}
+// Gives the keys of the relations that a statement names. Until it is bound, they are taken as written.
+class Keys {
+ public:
+  explicit Keys(const Environment* environment) : environment_(environment) {}
+
+  std::string of(const PgQuery__RangeVar* relation, bool is_new = false) const {
+    return relation != nullptr ? of({relation->schemaname, relation->relname}, is_new) : "";
+  }
+
+  std::string of(const QualifiedName& name, bool is_new = false) const {
+    static const catalog::State kWithSchemas{.layout = 8};
+    try {
+      if (environment_ != nullptr)
+        return is_new ? new_key(*environment_, name) : existing_key(*environment_, name);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the statement tells of that itself.
+    }
+    return key_of(environment_ != nullptr ? *environment_->catalog : kWithSchemas, name);
+  }
+
+  // Of the first `count` parts.
+  std::string of(Nodes parts, size_t count) const {
+    const auto is_name = [](const Node* part) { return is(part, PG_QUERY__NODE__NODE_STRING); };
+    if (count == 0 || !std::ranges::all_of(parts, is_name)) return "";
+    return of({count > 1 ? parts[count - 2]->string->sval : "", parts[count - 1]->string->sval});
+  }
+
+ private:
+  const Environment* environment_;
+};
 
 std::string name_of(const PgQuery__RoleSpec* role) {
   if (role == nullptr) return "";
@@ -23,12 +51,6 @@ std::string name_of(const Node* node) {
   switch (node != nullptr ? node->node_case : PG_QUERY__NODE__NODE__NOT_SET) {
     case PG_QUERY__NODE__NODE_STRING:
       return node->string->sval;
-    case PG_QUERY__NODE__NODE_LIST:  // A qualified name.
-      return items_of(*node).empty() ? "" : name_of(items_of(*node).back());
-    case PG_QUERY__NODE__NODE_RANGE_VAR:
-      return name_of(node->range_var);
-    case PG_QUERY__NODE__NODE_VACUUM_RELATION:
-      return name_of(node->vacuum_relation->relation);
     case PG_QUERY__NODE__NODE_ROLE_SPEC:
       return name_of(node->role_spec);
     case PG_QUERY__NODE__NODE_DEF_ELEM:
@@ -38,6 +60,13 @@ std::string name_of(const Node* node) {
     default:
       return "";
   }
+}
+
+std::string object_in(const Node* node, const Keys& keys) {
+  if (is(node, PG_QUERY__NODE__NODE_LIST)) return keys.of(items_of(*node), items_of(*node).size());
+  if (is(node, PG_QUERY__NODE__NODE_RANGE_VAR)) return keys.of(node->range_var);
+  if (is(node, PG_QUERY__NODE__NODE_VACUUM_RELATION)) return keys.of(node->vacuum_relation->relation);
+  return name_of(node);
 }
 
 std::string listed(Nodes nodes) {
@@ -50,16 +79,17 @@ Actions one(std::string name, std::string object, std::string detail = "") {
   return {{std::move(name), std::move(object), std::move(detail)}};
 }
 
-Actions each(const std::string& name, Nodes objects, const std::string& detail = "") {
+Actions each(const Keys& keys, const std::string& name, Nodes objects, const std::string& detail = "") {
   if (objects.empty()) return one(name, "", detail);
   Actions actions;
   for (const Node* object : objects)
-    actions.push_back({name, name_of(object), detail.substr(0, audit::kDetailBytesMax + 1)});
+    actions.push_back({name, object_in(object, keys), detail.substr(0, audit::kDetailBytesMax + 1)});
   return actions;
 }
 
 std::string on_kind(std::string_view verb, PgQuery__ObjectType type) {
   static const std::map<PgQuery__ObjectType, std::string_view> kKinds{
+      {PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA, "SCHEMA"},
       {PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "TABLE"},
       {PG_QUERY__OBJECT_TYPE__OBJECT_VIEW, "VIEW"},
       {PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "MATERIALIZED VIEW"},
@@ -88,7 +118,7 @@ std::string role_options(Nodes options, bool adds_members) {
 }
 
 // Such as "add phase; set lateness, zone".
-Actions actions_of(const PgQuery__AlterTableStmt& alter) {
+Actions actions_of(const PgQuery__AlterTableStmt& alter, const Keys& keys) {
   bool sets_retention = false;
   std::vector<std::string> parts;
   for (const Node* node : MILLRACE_LIST(alter, cmds)) {
@@ -101,6 +131,8 @@ Actions actions_of(const PgQuery__AlterTableStmt& alter) {
       sets_retention |=
           std::erase_if(options, [](const Node* option) { return name_of(option) == "retention"; }) > 0;
       if (!options.empty()) parts.push_back("set " + listed(options));
+    } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
+      parts.push_back("owner to " + name_of(command.newowner));
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
       parts.push_back("reset " + listed(items_of(*command.def)));
     }
@@ -108,32 +140,48 @@ Actions actions_of(const PgQuery__AlterTableStmt& alter) {
   const std::string name = on_kind("ALTER", alter.objtype);
   Actions actions;
   if (!parts.empty() || !sets_retention)
-    actions.push_back({name, name_of(alter.relation), fmt::format("{}", fmt::join(parts, "; "))});
-  if (sets_retention) actions.push_back({name, name_of(alter.relation), std::string(kSetsRetention)});
+    actions.push_back({name, keys.of(alter.relation), fmt::format("{}", fmt::join(parts, "; "))});
+  if (sets_retention) actions.push_back({name, keys.of(alter.relation), std::string(kSetsRetention)});
   return actions;
 }
 
-Actions actions_of(const PgQuery__GrantStmt& grant) {
+Actions actions_of(const PgQuery__GrantStmt& grant, const Keys& keys) {
   const std::string_view scope = grant.targtype == PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA
                                      ? " on all tables"
                                  : grant.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA ? " on schema"
                                                                                          : "";
   return each(
-      grant.is_grant ? "GRANT" : "REVOKE", MILLRACE_LIST(grant, objects),
+      keys, grant.is_grant ? "GRANT" : "REVOKE", MILLRACE_LIST(grant, objects),
       fmt::format("{}{} {} {}", grant.n_privileges == 0 ? "all" : listed(MILLRACE_LIST(grant, privileges)),
                   scope, grant.is_grant ? "to" : "from", listed(MILLRACE_LIST(grant, grantees))));
 }
 
-Actions actions_of(const PgQuery__GrantRoleStmt& grant) {
-  return each(grant.is_grant ? "GRANT ROLE" : "REVOKE ROLE", MILLRACE_LIST(grant, granted_roles),
+Actions actions_of(const PgQuery__GrantRoleStmt& grant, const Keys& keys) {
+  return each(keys, grant.is_grant ? "GRANT ROLE" : "REVOKE ROLE", MILLRACE_LIST(grant, granted_roles),
               (grant.is_grant ? "to " : "from ") + listed(MILLRACE_LIST(grant, grantee_roles)));
 }
 
-Actions actions_of(const PgQuery__RenameStmt& rename) {
+Actions actions_of(const PgQuery__RenameStmt& rename, const Keys& keys) {
+  if (rename.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA)
+    return one("ALTER SCHEMA", rename.subname, fmt::format("rename to {}", rename.newname));
   const bool is_column = rename.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN;
   return one(on_kind("ALTER", is_column ? rename.relation_type : rename.rename_type),
-             name_of(rename.relation),
+             keys.of(rename.relation),
              fmt::format("rename {}{}to {}", rename.subname, is_column ? " " : "", rename.newname));
+}
+
+Actions actions_of(const PgQuery__CreateSchemaStmt& create) {
+  const std::string owner = name_of(create.authrole);
+  return one("CREATE SCHEMA", *create.schemaname != 0 ? create.schemaname : owner,
+             owner.empty() ? "" : "owner " + owner);
+}
+
+Actions actions_of(const PgQuery__CommentStmt& comment, const Keys& keys) {
+  if (comment.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN)
+    return one("COMMENT", object_in(comment.object, keys),
+               comment.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA ? "on schema" : "");
+  const Nodes parts = items_of(*comment.object);
+  return one("COMMENT", keys.of(parts, parts.size() - 1), "on column " + name_of(parts.back()));
 }
 
 Actions actions_of(const PgQuery__CallStmt& call) {
@@ -144,42 +192,55 @@ Actions actions_of(const PgQuery__CallStmt& call) {
   return one(absl::AsciiStrToUpper(name), "");
 }
 
-Actions actions_of(const PgQuery__InsertStmt& insert) {
+Actions actions_of(const PgQuery__InsertStmt& insert, const Keys& keys) {
   if (!insert.on_conflict_clause ||
       insert.on_conflict_clause->action != PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE)
     return {};
-  return one("UPSERT", name_of(insert.relation));
+  return one("UPSERT", keys.of(insert.relation));
 }
 
 }  // namespace
 
-Actions audited_actions(const Node& statement) {
+Actions audited_actions(const Node& statement, const Environment* environment) {
+  const Keys keys(environment);
   switch (statement.node_case) {
     case PG_QUERY__NODE__NODE_INSERT_STMT:
-      return actions_of(*statement.insert_stmt);
+      return actions_of(*statement.insert_stmt, keys);
     case PG_QUERY__NODE__NODE_UPDATE_STMT:
-      return one("UPDATE", name_of(statement.update_stmt->relation));
+      return one("UPDATE", keys.of(statement.update_stmt->relation));
     case PG_QUERY__NODE__NODE_DELETE_STMT:
-      return one("DELETE", name_of(statement.delete_stmt->relation));
+      return one("DELETE", keys.of(statement.delete_stmt->relation));
     case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
-      return each("TRUNCATE", MILLRACE_LIST(*statement.truncate_stmt, relations));
+      return each(keys, "TRUNCATE", MILLRACE_LIST(*statement.truncate_stmt, relations));
     case PG_QUERY__NODE__NODE_CALL_STMT:
       return actions_of(*statement.call_stmt);
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
-      return each("VACUUM", MILLRACE_LIST(*statement.vacuum_stmt, rels));
+      return each(keys, "VACUUM", MILLRACE_LIST(*statement.vacuum_stmt, rels));
     case PG_QUERY__NODE__NODE_CREATE_STMT:
-      return one("CREATE TABLE", name_of(statement.create_stmt->relation));
+      return one("CREATE TABLE", keys.of(statement.create_stmt->relation, true));
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
-      return actions_of(*statement.alter_table_stmt);
+      return actions_of(*statement.alter_table_stmt, keys);
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
       return one(on_kind("CREATE", statement.create_table_as_stmt->objtype),
-                 name_of(statement.create_table_as_stmt->into->rel));
+                 keys.of(statement.create_table_as_stmt->into->rel, true));
     case PG_QUERY__NODE__NODE_VIEW_STMT:
-      return one("CREATE VIEW", name_of(statement.view_stmt->view));
+      return one("CREATE VIEW", keys.of(statement.view_stmt->view, true));
     case PG_QUERY__NODE__NODE_RENAME_STMT:
-      return actions_of(*statement.rename_stmt);
+      return actions_of(*statement.rename_stmt, keys);
+    case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
+      return actions_of(*statement.create_schema_stmt);
+    case PG_QUERY__NODE__NODE_ALTER_OWNER_STMT:
+      return one(on_kind("ALTER", statement.alter_owner_stmt->object_type),
+                 name_of(statement.alter_owner_stmt->object),
+                 "owner to " + name_of(statement.alter_owner_stmt->newowner));
+    case PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT:
+      return one(on_kind("ALTER", statement.alter_object_schema_stmt->object_type),
+                 keys.of(statement.alter_object_schema_stmt->relation),
+                 fmt::format("set schema {}", statement.alter_object_schema_stmt->newschema));
+    case PG_QUERY__NODE__NODE_COMMENT_STMT:
+      return actions_of(*statement.comment_stmt, keys);
     case PG_QUERY__NODE__NODE_DROP_STMT:
-      return each(on_kind("DROP", statement.drop_stmt->remove_type),
+      return each(keys, on_kind("DROP", statement.drop_stmt->remove_type),
                   MILLRACE_LIST(*statement.drop_stmt, objects),
                   statement.drop_stmt->behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE ? "cascade" : "");
     case PG_QUERY__NODE__NODE_CREATE_PUBLICATION_STMT:
@@ -203,11 +264,11 @@ Actions audited_actions(const Node& statement) {
       return one("ALTER ROLE", name_of(statement.alter_role_set_stmt->role),
                  statement.alter_role_set_stmt->setstmt->name);
     case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
-      return each("DROP ROLE", MILLRACE_LIST(*statement.drop_role_stmt, roles));
+      return each(keys, "DROP ROLE", MILLRACE_LIST(*statement.drop_role_stmt, roles));
     case PG_QUERY__NODE__NODE_GRANT_STMT:
-      return actions_of(*statement.grant_stmt);
+      return actions_of(*statement.grant_stmt, keys);
     case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
-      return actions_of(*statement.grant_role_stmt);
+      return actions_of(*statement.grant_role_stmt, keys);
     default:
       return {};
   }

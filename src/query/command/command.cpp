@@ -4,6 +4,7 @@
 
 #include "query/command/erase.h"
 #include "query/command/publications.h"
+#include "query/command/schemas.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -59,6 +60,15 @@ Command changing(const Environment& environment, std::vector<catalog::Step> step
           }};
 }
 
+std::vector<catalog::Step> with_owner(const Environment& environment, catalog::Step create, uint8_t rights) {
+  std::vector<catalog::Step> steps{std::move(create)};
+  if (!environment.catalog->allows(environment.user, Right::kAdmin)) {
+    const uint8_t all = rights | catalog::bit(Right::kOwn);
+    steps.emplace_back(catalog::Grant{environment.user, {catalog::next_draft_id(*environment.catalog)}, all});
+  }
+  return steps;
+}
+
 Command bind_command(Binder& binder, const Statement& statement) {
   const Node& node = statement.tree();
   switch (node.node_case) {
@@ -90,7 +100,17 @@ Command bind_command(Binder& binder, const Statement& statement) {
       if (node.create_table_as_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
         return create_table_as_command(binder, *node.create_table_as_stmt);
       return definition(binder, statement, create_view);
+    case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
+      return definition(binder, *node.create_schema_stmt, create_schema);
+    case PG_QUERY__NODE__NODE_ALTER_OWNER_STMT:
+      return definition(binder, *node.alter_owner_stmt, change_schema_owner);
+    case PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT:
+      return definition(binder, *node.alter_object_schema_stmt, move_relation);
+    case PG_QUERY__NODE__NODE_COMMENT_STMT:
+      return definition(binder, *node.comment_stmt, comment_on);
     case PG_QUERY__NODE__NODE_DROP_STMT:
+      if (node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA)
+        return definition(binder, *node.drop_stmt, drop_schemas);
       return definition(binder, *node.drop_stmt,
                         node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_PUBLICATION
                             ? drop_publications
@@ -118,7 +138,10 @@ Command bind_command(Binder& binder, const Statement& statement) {
     case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
       return definition(binder, *node.grant_role_stmt, grant_everywhere);
     case PG_QUERY__NODE__NODE_RENAME_STMT:
-      return definition(binder, *node.rename_stmt, rename_relation);
+      return definition(binder, *node.rename_stmt,
+                        node.rename_stmt->rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA
+                            ? rename_schema
+                            : rename_relation);
     case PG_QUERY__NODE__NODE_VIEW_STMT:
       return create_plain_view_command(binder, statement);
     default:

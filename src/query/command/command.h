@@ -4,7 +4,7 @@
 #include <list>
 
 #include "feed/transaction.h"
-#include "query/bind/binder.h"
+#include "query/bind/names.h"
 #include "query/command/activity.h"
 #include "query/command/record_effects.h"
 #include "query/command/session_audit.h"
@@ -196,6 +196,13 @@ Task<std::string> grant_everywhere(SessionState& session, Binder& binder,
 Task<> change_catalog(SessionState& session, const Environment& environment, std::vector<catalog::Step> steps,
                       std::string_view tolerated = "");
 
+// The key of the table or view that a statement alters or drops. If it may be missing, and is, that gives a
+// notice and nothing.
+Task<std::optional<std::string>> relation_to_change(SessionState& session, const Environment& environment,
+                                                    catalog::QualifiedName name, bool missing_ok);
+// `create`, followed by the grant of `rights` to its owner. What an administrator creates is the cluster's.
+std::vector<catalog::Step> with_owner(const Environment& environment, catalog::Step create, uint8_t rights);
+
 // A command that only does that.
 Command changing(const Environment& environment, std::vector<catalog::Step> steps, std::string tag);
 
@@ -211,7 +218,9 @@ Duration duration_of(const Option& option);
 void set_characteristics(Settings& settings, Nodes definitions, std::string_view prefix);
 // Throws if no table may have so many.
 void check_width(size_t columns);
-// Throws unless `name` is a stream table's.
-partition::TablePtr stream_table(const catalog::State& state, const std::string& name);
+// Throws unless the key is a stream table's.
+partition::TablePtr stream_table(const catalog::State& state, const std::string& key);
+// The same for a name that is given as a string.
+partition::TablePtr stream_table_named(const Environment& environment, std::string_view text);
 
 }  // namespace millrace::query

@@ -175,6 +175,7 @@ Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy) {
   CopyOptions options = copy_options(MILLRACE_LIST(copy, options));
   const std::vector<std::string> names = strings_of(MILLRACE_LIST(copy, attlist));
   if (copy.is_from) {
+    check_schema_exists(binder.environment, name_in(*copy.relation));
     const Target target(binder, *copy.relation);
     options.table = copy.relation->relname;
     const std::vector<uint32_t> listed = listed_columns(target.columns(), names);

@@ -1,5 +1,8 @@
 // GRANT and REVOKE.
+#include "base/finalized.h"
+#include "catalog/model/schemas.h"
 #include "query/command/revocation.h"
+#include "query/command/schemas.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -32,16 +35,37 @@ uint8_t rights_of(Nodes privileges, bool grants) {
   return rights;
 }
 
-// Those that exist now, as in PostgreSQL. Materialized views are covered by their tables.
-std::vector<uint32_t> all_tables(const catalog::State& state) {
-  std::vector<uint32_t> ids;
-  ids.reserve(state.tables.size() + state.reference_tables.size() + state.plain_views.size());
-  for (const auto& [name, table] : state.tables) {
-    if (!table->rollup) ids.push_back(table->id);
+// Those that exist now, as in PostgreSQL.
+std::map<uint32_t, std::string> relations_in(const catalog::State& state,
+                                             const std::set<std::string>& schemas) {
+  std::map<uint32_t, std::string> relations;
+  for (const std::string& name : schemas)
+    relations.merge(catalog::relations_in(state, existing_schema(state, name)->name));
+  return relations;
+}
+
+// By rights on its table and dimensions, if those are among `relations`.
+bool is_covered(const catalog::State& state, uint32_t id, const std::map<uint32_t, std::string>& relations) {
+  const catalog::Views::Ptr view = state.views.find(id);
+  const auto is_listed = [&](uint32_t table) { return relations.contains(table); };
+  return view && is_listed(view->table) && std::ranges::all_of(view->dimensions, is_listed);
+}
+
+// An owner passes on only what they could have copied into a table of their own. A materialized view goes on
+// showing new rows, so that is for the owner of its tables.
+void require_may_grant(const Environment& environment, uint32_t id, const std::string& key) {
+  const catalog::State& state = *environment.catalog;
+  const auto user = catalog::find(state.users, environment.user);
+  const auto owns = [&](uint32_t relation) { return user && user->owns(relation); };
+  std::vector<uint32_t> needed{id};
+  if (const catalog::Views::Ptr view = state.views.find(id)) {
+    needed = view->dimensions;
+    needed.push_back(view->table);
   }
-  for (const auto& [name, table] : state.reference_tables) ids.push_back(table->id);
-  for (const auto& [name, view] : state.plain_views) ids.push_back(view->id);
-  return ids;
+  if (!state.has_schemas() || !std::ranges::all_of(needed, owns) ||
+      (state.plain_views.contains(key) && !may_create_tables(environment, key)))
+    return environment.require(Right::kAdmin);
+  for (const uint32_t relation : needed) environment.require(Right::kOwn, relation, key);
 }
 
 // All that the user has been granted, also on every table. It leaves an administrator one.
@@ -53,15 +77,15 @@ void revoke_on_all_tables(const catalog::State& state, const Grant& revoke,
   if (!user) return;
   Grant each = revoke;
   for (const auto& [relation, rights] : user->rights) {
-    if (relation != kEveryRelation) each.relations.push_back(relation);
+    if (relation != kEveryRelation && !catalog::find(state.schemas, relation))
+      each.relations.push_back(relation);
   }
   steps.emplace_back(std::move(each));
 }
 
-// Makes `change` for each of the users. Without relations, it is a REVOKE on all tables.
+// Makes `change` for each of the users. A REVOKE from `all_tables` lists no relations.
 Task<std::string> change_rights(SessionState& session, const Environment& environment, Nodes users,
-                                Grant change) {
-  environment.require(Right::kAdmin);
+                                Grant change, bool all_tables = false) {
   // Every node applies a change in one turn of its loop.
   constexpr size_t kGrantsMax = 500'000;
   if (users.size() * change.relations.size() > kGrantsMax)
@@ -70,7 +94,7 @@ Task<std::string> change_rights(SessionState& session, const Environment& enviro
   std::vector<catalog::Step> steps;
   for (const Node* user : users) {
     change.user = user_name(session, *user->role_spec);
-    if (change.revoke && change.relations.empty()) {
+    if (all_tables) {
       revoke_on_all_tables(*environment.catalog, change, steps);
     } else {
       steps.emplace_back(change);
@@ -85,29 +109,45 @@ Task<std::string> tagged(Task<> change, bool is_grant) {
   co_return is_grant ? "GRANT" : "REVOKE";
 }
 
-void check_is_public(const PgQuery__GrantStmt& grant) {
-  refuse_if(strings_of(MILLRACE_LIST(grant, objects)) != std::vector<std::string>{"public"},
-            "a schema other than public");
+uint8_t rights_on_schema(Nodes privileges) {
+  using catalog::SchemaDef;
+  uint8_t rights = privileges.empty() ? SchemaDef::kUsage | SchemaDef::kCreate : 0;
+  for (const Node* node : privileges) {
+    const std::string_view name = node->access_priv->priv_name;
+    if (name != "usage" && name != "create")
+      throw Error(sqlstate::kInvalidGrant, "invalid privilege type {} for schema", name);
+    rights |= name == "usage" ? SchemaDef::kUsage : SchemaDef::kCreate;
+  }
+  if (rights != SchemaDef::kCreate) refuse_until_finalized("USAGE on a schema");
+  return rights;
 }
 
-// CREATE is the right to create views.
-Task<std::string> grant_on_schema(SessionState& session, const Environment& environment,
-                                  const PgQuery__GrantStmt& grant) {
-  environment.require(Right::kAdmin);
-  check_is_public(grant);
-  const Nodes privileges = MILLRACE_LIST(grant, privileges);
-  refuse_if(privileges.size() != 1 || privileges[0]->access_priv->priv_name != std::string_view("create"),
-            "a privilege on a schema other than CREATE");
-  std::set<std::string> names;
+Task<std::string> grant_on_schemas(SessionState& session, const Environment& environment,
+                                   const PgQuery__GrantStmt& grant) {
+  const catalog::State& state = *environment.catalog;
+  const uint8_t rights = rights_on_schema(MILLRACE_LIST(grant, privileges));
+  std::set<std::string> users;  // With "" for PUBLIC.
   for (const Node* user : MILLRACE_LIST(grant, grantees)) {
     const bool is_public = user->role_spec->roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC;
-    names.insert(is_public ? "" : user_name(session, *user->role_spec));
+    users.insert(is_public ? "" : user_name(session, *user->role_spec));
   }
+  const std::vector<std::string> names = strings_of(MILLRACE_LIST(grant, objects));
   std::vector<catalog::Step> steps;
-  steps.reserve(names.size());
-  for (const std::string& name : names)
-    steps.emplace_back(catalog::AlterRole{.name = name, .creates_views = grant.is_grant});
-  return tagged(change_access(session, environment, std::move(steps)), grant.is_grant);
+  for (const std::string& name : std::set(names.begin(), names.end())) {
+    const auto schema = existing_schema(state, name);
+    state.has_schemas() ? require_owner(environment, *schema) : environment.require(Right::kAdmin);
+    for (const std::string& user : users) {
+      // There, the right to create just views is kept apart. Before schemas it was all that CREATE meant.
+      if (schema->id == catalog::SchemaDef::kFirstPublicId && (rights & catalog::SchemaDef::kCreate) != 0)
+        steps.emplace_back(catalog::AlterRole{.name = user, .creates_views = grant.is_grant});
+      if (!state.has_schemas()) continue;
+      catalog::AlterSchema for_all{schema->id};
+      (grant.is_grant ? for_all.granted_to_all : for_all.revoked_from_all) = rights;
+      steps.push_back(user.empty() ? catalog::Step(for_all)
+                                   : Grant{user, {schema->id}, rights, !grant.is_grant});
+    }
+  }
+  return tagged(change_access(session, environment, std::move(steps), rights), grant.is_grant);
 }
 
 Task<std::string> grant_roles(SessionState& session, const Environment& environment,
@@ -133,24 +173,43 @@ bool is_name_of_right(std::string_view name) { return rights_named(name) != 0; }
 Task<std::string> grant(SessionState& session, Binder& binder, const PgQuery__GrantStmt& grant) {
   refuse_if(grant.grant_option, "GRANT OPTION");
   if (grant.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA)
-    return grant_on_schema(session, binder.environment, grant);
-  refuse_if(grant.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
-            "a privilege on anything but tables and views (GRANT read, write TO a user covers them all)");
-  const catalog::State& state = *binder.environment.catalog;
+    return grant_on_schemas(session, binder.environment, grant);
+  refuse_if(
+      grant.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
+      "a privilege on anything but schemas, tables and views (GRANT read, write TO a user covers them all)");
+  const Environment& environment = binder.environment;
+  const catalog::State& state = *environment.catalog;
+  const Nodes users = MILLRACE_LIST(grant, grantees);
   Grant change{.rights = rights_of(MILLRACE_LIST(grant, privileges), grant.is_grant),
                .revoke = !grant.is_grant};
+  std::map<uint32_t, std::string> relations;
   if (grant.targtype == PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA) {
-    check_is_public(grant);
-    if (grant.is_grant) change.relations = all_tables(state);
+    const std::vector<std::string> names = strings_of(MILLRACE_LIST(grant, objects));
+    const std::set<std::string> schemas(names.begin(), names.end());
+    relations = relations_in(state, schemas);
+    if (change.revoke && schemas.size() == state.schemas.size() &&
+        state.allows(environment.user, Right::kAdmin)) {
+      environment.require(Right::kAdmin);
+      return change_rights(session, environment, users, std::move(change), true);
+    }
+    for (const std::string& name : relations.empty() ? schemas : std::set<std::string>())
+      require_owner(environment, *state.schemas.at(name));
+    if (grant.is_grant)
+      std::erase_if(relations, [&](const auto& each) { return is_covered(state, each.first, relations); });
   } else {
     for (const Node* object : MILLRACE_LIST(grant, objects)) {
-      const std::string name = relation_name(*object->range_var);
-      const std::optional<uint32_t> id = state.id_of(name);
-      if (!id) throw undefined_relation(name);
-      change.relations.push_back(*id);
+      check_schema_exists(environment, name_in(*object->range_var));
+      const std::string key = existing_key(environment, name_in(*object->range_var));
+      const std::optional<uint32_t> id = state.id_of(key);
+      if (!id) throw undefined_relation(key);
+      relations[*id] = key;
     }
   }
-  return change_rights(session, binder.environment, MILLRACE_LIST(grant, grantees), std::move(change));
+  for (const auto& [id, key] : relations) {
+    require_may_grant(environment, id, key);
+    change.relations.push_back(id);
+  }
+  return change_rights(session, environment, users, std::move(change));
 }
 
 Task<std::string> grant_everywhere(SessionState& session, Binder& binder,
@@ -158,6 +217,7 @@ Task<std::string> grant_everywhere(SessionState& session, Binder& binder,
   refuse_if(grant.admin_opt, "ADMIN OPTION");
   if (!is_name_of_right(grant.granted_roles[0]->access_priv->priv_name))
     return grant_roles(session, binder.environment, grant);
+  binder.environment.require(Right::kAdmin);
   return change_rights(session, binder.environment, MILLRACE_LIST(grant, grantee_roles),
                        {"",
                         {kEveryRelation},

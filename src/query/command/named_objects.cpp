@@ -1,5 +1,6 @@
 #include "query/command/named_objects.h"
 
+#include "catalog/model/names.h"
 #include "query/parse/overloaded.h"
 
 namespace millrace::query {
@@ -16,6 +17,7 @@ std::optional<uint64_t> identity_of(const State& state, const std::string& name)
 constexpr auto kUser = identity_of<&State::users, &catalog::User::incarnation>;
 constexpr auto kSource = identity_of<&State::sources, &catalog::SourceDef::id>;
 constexpr auto kPublication = identity_of<&State::publications, &catalog::PublicationDef::id>;
+constexpr auto kSchema = identity_of<&State::schemas, &catalog::SchemaDef::id>;
 
 }  // namespace
 
@@ -23,7 +25,15 @@ NamedObjects::NamedObjects(const catalog::Step& step, const State& committed) {
   const auto note = [&](Identify identify, const std::string& name) {
     if (const auto identity = identify(committed, name)) objects_.push_back({name, identify, *identity});
   };
+  const auto note_schema_of = [&](const std::string& key) { note(kSchema, parts_of(committed, key).schema); };
   std::visit(Overloaded{
+                 [&](const catalog::CreateTable& create) { note_schema_of(create.table.name); },
+                 [&](const catalog::CreateReferenceTable& create) { note_schema_of(create.table.name); },
+                 [&](const catalog::CreateView& create) { note_schema_of(create.view.name); },
+                 [&](const catalog::PutPlainView& put) { note_schema_of(put.view.name); },
+                 [&](const catalog::RenameRelation& rename) { note_schema_of(rename.name); },
+                 [&](const catalog::CreateSchema& create) { note(kUser, create.owner); },
+                 [&](const catalog::AlterSchema& alter) { note(kUser, alter.owner.value_or("")); },
                  [&](const catalog::CreateUser& create) {
                    for (const std::string& role : create.user.member_of) note(kUser, role);
                  },

@@ -1,5 +1,5 @@
-// Steps refer to users, publications and subscriptions by name alone. This remembers which ones a step meant,
-// so that its transaction does not act on another that has taken the name since.
+// Steps refer to users, schemas, publications and subscriptions by name alone. This remembers which ones a
+// step meant, so that its transaction does not act on another that has taken the name since.
 #pragma once
 
 #include "catalog/model/change.h"

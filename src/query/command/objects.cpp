@@ -1,11 +1,14 @@
-// Creating Kafka subscriptions, and dropping and renaming things.
+// Creating Kafka subscriptions, and dropping, renaming, moving and giving away tables and views.
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 #include <re2/re2.h>
 
+#include "base/finalized.h"
 #include "catalog/model/renaming.h"
+#include "catalog/model/schemas.h"
 #include "catalog/model/source_rules.h"
 #include "query/command/command.h"
+#include "query/command/schemas.h"
 #include "query/command/source_pause.h"
 #include "query/parse/errors.h"
 
@@ -28,22 +31,22 @@ bool is_of_kind(const catalog::State& state, const std::string& name, PgQuery__O
   return state.views.contains(name) != (kind == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE);
 }
 
-// The id of a relation that the user may drop or rename. Nothing if it may be missing, and is.
-std::optional<uint32_t> owned_relation(SessionState& session, const Environment& environment,
-                                       const std::string& name, PgQuery__ObjectType kind, bool missing_ok) {
+// As in PostgreSQL, ALTER TABLE serves for a view too.
+uint32_t id_to_alter(const Environment& environment, const std::string& key, PgQuery__ObjectType kind) {
   const catalog::State& state = *environment.catalog;
-  const std::optional<uint32_t> id = state.id_of(name);
-  if (!id && state.has_relation(name))
-    throw Error(code::kWrongObjectType, "\"{}\" is part of its table, and is dropped with it", name);
-  if (!id) {
-    if (!missing_ok) throw undefined_relation(name);
-    session.notice_skipping(undefined_relation(name));
-    return std::nullopt;
-  }
-  if (!is_of_kind(state, name, kind))
-    throw Error(code::kWrongObjectType, "\"{}\" is not a {}", name, kind_name(kind));
-  environment.require(Right::kOwn, *id, name);
+  const bool takes_view = kind == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE && !is_of_kind(state, key, kind);
+  const uint32_t id = id_of_kind(state, key, takes_view ? PG_QUERY__OBJECT_TYPE__OBJECT_VIEW : kind);
+  environment.require(Right::kOwn, id, key);
   return id;
+}
+
+bool is_kind_of_relation(PgQuery__ObjectType kind) {
+  return kind == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE || kind == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ||
+         kind == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW;
+}
+
+std::string tag_for(std::string_view verb, PgQuery__ObjectType kind) {
+  return fmt::format("{} {}", verb, absl::AsciiStrToUpper(kind_name(kind)));
 }
 
 // The parser cuts an identifier short without a word, and the rest may name another topic.
@@ -71,20 +74,48 @@ catalog::Step renaming_column(const catalog::State& state, uint32_t id, const Pg
 
 }  // namespace
 
+uint32_t id_of_kind(const catalog::State& state, const std::string& key, PgQuery__ObjectType kind) {
+  const std::optional<uint32_t> id = state.id_of(key);
+  if (!id) throw Error(code::kWrongObjectType, "\"{}\" is part of its table, and is dropped with it", key);
+  if (is_kind_of_relation(kind) && !is_of_kind(state, key, kind))
+    throw Error(code::kWrongObjectType, "\"{}\" is not a {}", key, kind_name(kind));
+  return *id;
+}
+
+Task<std::optional<std::string>> relation_to_change(SessionState& session, const Environment& environment,
+                                                    QualifiedName name, bool missing_ok) {
+  if (std::optional<std::string> key = find_key(environment, name)) co_return key;
+  // This may repeat a statement that took the name away, and has yet to take full effect.
+  for (const std::string& schema : schemas_to_search(environment, name))
+    or_throw(co_await session.engine.catalog.await_removal_of(
+        {key_of(*environment.catalog, {schema, name.name})}));
+  const bool has_schema = name.schema.empty() || environment.catalog->schemas.contains(name.schema);
+  const Error missing = has_schema ? undefined_relation(name.text()) : catalog::undefined_schema(name.schema);
+  if (!missing_ok) throw Error(missing);
+  session.notice_skipping(missing);
+  co_return std::nullopt;
+}
+
 Task<std::string> drop_relations(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop) {
   const bool tables = drop.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE;
-  refuse_if(!tables && drop.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW &&
-                drop.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW,
-            "DROP of anything but a table, view, subscription, publication or user");
-  const catalog::State& state = *binder.environment.catalog;
+  refuse_if(!is_kind_of_relation(drop.remove_type),
+            "DROP of anything but a schema, table, view, subscription, publication or user");
+  const Environment& environment = binder.environment;
+  const catalog::State& state = *environment.catalog;
   // A view goes before those that it reads, which have fewer relations under them.
   std::map<std::pair<size_t, uint32_t>, std::string, std::greater<>> listed;
   for (const Node* object : MILLRACE_LIST(drop, objects)) {
-    const std::vector<std::string> parts = strings_of(items_of(*object));
-    const std::string name = relation_name(schema_in(parts), parts.back());
-    if (!state.has_relation(name)) or_throw(co_await session.engine.catalog.await_removal_of({name}));
-    if (const auto id = owned_relation(session, binder.environment, name, drop.remove_type, drop.missing_ok))
-      listed[{state.relations_under(*id).size(), *id}] = name;
+    const std::optional<std::string> key = co_await relation_to_change(
+        session, environment, name_in(strings_of(items_of(*object))), drop.missing_ok);
+    if (!key) continue;
+    const uint32_t id = id_of_kind(state, *key, drop.remove_type);
+    const auto schema = catalog::schema_of(state, *key);
+    if (!state.allows(environment.user, Right::kOwn, id) && catalog::owns(state, environment.user, *schema)) {
+      require_owner(environment, *schema);
+    } else {
+      environment.require(Right::kOwn, id, *key);
+    }
+    listed[{state.relations_under(id).size(), id}] = *key;
   }
   const bool cascade = drop.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
   std::vector<catalog::Step> steps;
@@ -95,29 +126,69 @@ Task<std::string> drop_relations(SessionState& session, Binder& binder, const Pg
                : catalog::DropView{.name = name, .id = key.second, .cascade = cascade});
   }
   co_await change_catalog(session, binder.environment, std::move(steps));
-  co_return "DROP " + absl::AsciiStrToUpper(kind_name(drop.remove_type));
+  co_return tag_for("DROP", drop.remove_type);
 }
 
 Task<std::string> rename_relation(SessionState& session, Binder& binder, const PgQuery__RenameStmt& rename) {
   const bool of_column = rename.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN;
   const PgQuery__ObjectType kind = of_column ? rename.relation_type : rename.rename_type;
-  const bool is_view =
-      kind == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW || kind == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW;
-  refuse_if(kind != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE && (of_column || !is_view),
-            "RENAME of anything but a table, a table's column or a view");
-  const catalog::State& state = *binder.environment.catalog;
-  const std::string name = relation_name(*rename.relation);
-  if (!state.has_relation(name)) or_throw(co_await session.engine.catalog.await_removal_of({name}));
-  // As in PostgreSQL, ALTER TABLE renames a view too.
-  const bool takes_view = !of_column && !is_view && !is_of_kind(state, name, kind);
-  const PgQuery__ObjectType expected = takes_view ? PG_QUERY__OBJECT_TYPE__OBJECT_VIEW : kind;
-  if (const auto id = owned_relation(session, binder.environment, name, expected, rename.missing_ok)) {
-    if (!of_column && state.tables.contains(name)) catalog::check_stream_table_name(rename.newname);
-    catalog::Step step =
-        of_column ? renaming_column(state, *id, rename) : catalog::RenameRelation{*id, rename.newname};
-    co_await change_catalog(session, binder.environment, {std::move(step)});
+  refuse_if(of_column ? kind != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE : !is_kind_of_relation(kind),
+            "RENAME of anything but a schema, a table, a table's column or a view");
+  const Environment& environment = binder.environment;
+  const catalog::State& state = *environment.catalog;
+  if (const auto key =
+          co_await relation_to_change(session, environment, name_in(*rename.relation), rename.missing_ok)) {
+    if (of_column) id_of_kind(state, *key, kind);
+    const uint32_t id = id_to_alter(environment, *key, kind);
+    if (!of_column && state.tables.contains(*key)) catalog::check_stream_table_name(rename.newname);
+    catalog::Step step = of_column ? renaming_column(state, id, rename)
+                                   : catalog::RenameRelation{
+                                         id, key_of(state, {parts_of(state, *key).schema, rename.newname})};
+    co_await change_catalog(session, environment, {std::move(step)});
   }
-  co_return "ALTER " + absl::AsciiStrToUpper(kind_name(kind));
+  co_return tag_for("ALTER", kind);
+}
+
+Task<std::string> move_relation(SessionState& session, Binder& binder,
+                                const PgQuery__AlterObjectSchemaStmt& alter) {
+  refuse_if(!is_kind_of_relation(alter.object_type), "SET SCHEMA for anything but a table or view");
+  refuse_until_finalized("SET SCHEMA");
+  const Environment& environment = binder.environment;
+  if (const auto key =
+          co_await relation_to_change(session, environment, name_in(*alter.relation), alter.missing_ok)) {
+    const uint32_t id = id_to_alter(environment, *key, alter.object_type);
+    const std::string moved =
+        new_key(environment, {alter.newschema, parts_of(*environment.catalog, *key).name});
+    if (moved != *key) co_await change_catalog(session, environment, {catalog::RenameRelation{id, moved}});
+  }
+  co_return tag_for("ALTER", alter.object_type);
+}
+
+Task<std::string> change_owner(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter) {
+  refuse_if(!is_kind_of_relation(alter.objtype) || alter.n_cmds != 1,
+            "OWNER TO for anything but a schema, table or view, or beside other changes,");
+  refuse_until_finalized("OWNER TO");
+  const Environment& environment = binder.environment;
+  const catalog::State& state = *environment.catalog;
+  if (const auto key =
+          co_await relation_to_change(session, environment, name_in(*alter.relation), alter.missing_ok)) {
+    const uint32_t id = id_to_alter(environment, *key, alter.objtype);
+    environment.require(Right::kAdmin);
+    const uint8_t rights = catalog::bit(Right::kOwn) | rights_of_owner(state, *key);
+    std::vector<catalog::Step> steps;
+    if (std::string old = catalog::owner_of(state, id); !old.empty())
+      steps.emplace_back(catalog::Grant{std::move(old), {id}, rights, true});
+    steps.emplace_back(
+        catalog::Grant{user_name(session, *alter.cmds[0]->alter_table_cmd->newowner), {id}, rights});
+    co_await change_catalog(session, environment, std::move(steps));
+  }
+  co_return tag_for("ALTER", alter.objtype);
+}
+
+uint8_t rights_of_owner(const catalog::State& state, const std::string& key) {
+  if (const auto view = catalog::find(state.plain_views, key))
+    return view->sources.empty() ? catalog::bit(Right::kRead) : 0;
+  return state.views.contains(key) ? 0 : catalog::bit(Right::kAdmin);
 }
 
 Task<std::string> create_source(SessionState& session, Binder& binder, const Statement& statement) {
@@ -128,7 +199,7 @@ Task<std::string> create_source(SessionState& session, Binder& binder, const Sta
     source.options[name] = value.value_or("true");
   const auto table = source.options.extract("table");
   if (!table) throw Error(sqlstate::kInvalidParameter, "a subscription needs WITH (table = '...')");
-  source.table = stream_table(*binder.environment.catalog, table.mapped())->id;
+  source.table = stream_table_named(binder.environment, table.mapped())->id;
   source.options["connection"] = create.conninfo;
   const std::vector<std::string> names = strings_of(MILLRACE_LIST(create, publication));
   if (const auto topic = source.options.extract("topic")) {

@@ -12,7 +12,7 @@ namespace {
 
 using catalog::PublicationDef;
 
-catalog::Views::Ptr published_view(const catalog::State& state,
+catalog::Views::Ptr published_view(const Environment& environment,
                                    const PgQuery__CreatePublicationStmt& create) {
   const PgQuery__PublicationObjSpec* object =
       create.n_pubobjects == 1 ? create.pubobjects[0]->publication_obj_spec : nullptr;
@@ -21,9 +21,8 @@ catalog::Views::Ptr published_view(const catalog::State& state,
   if (object->pubtable->where_clause != nullptr || object->pubtable->n_columns > 0)
     throw Error(sqlstate::kUnsupported,
                 "a publication takes no list of columns and no WHERE; put them in a view");
-  const std::string name = relation_name(*object->pubtable->relation);
-  if (catalog::Views::Ptr view = state.views.find(name)) return view;
-  if (!state.has_relation(name)) throw undefined_relation(name);
+  const std::string name = existing_key(environment, name_in(*object->pubtable->relation));
+  if (catalog::Views::Ptr view = environment.catalog->views.find(name)) return view;
   throw Error(code::kWrongObjectType, "\"{}\" is not a materialized view, so it cannot be published", name);
 }
 
@@ -82,7 +81,7 @@ Task<> put_publication(SessionState& session, const Environment& environment, Pu
 Task<std::string> create_publication(SessionState& session, Binder& binder,
                                      const PgQuery__CreatePublicationStmt& create) {
   binder.environment.require(Right::kAdmin);
-  const catalog::Views::Ptr view = published_view(*binder.environment.catalog, create);
+  const catalog::Views::Ptr view = published_view(binder.environment, create);
   window::published_keys(*view);
   co_await put_publication(session, binder.environment, {.name = create.pubname, .view = view->id},
                            MILLRACE_LIST(create, options));

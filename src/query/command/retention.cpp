@@ -93,15 +93,11 @@ Task<std::string> alter_view(SessionState& session, Binder& binder, const PgQuer
   const Environment& environment = binder.environment;
   const catalog::State& state = *environment.catalog;
   const Option option = option_in(alter);
-  const std::string name = relation_name(*alter.relation);
-  if (const auto view = catalog::find(state.views, name)) {
+  if (const auto key =
+          co_await relation_to_change(session, environment, name_in(*alter.relation), alter.missing_ok)) {
+    const auto view = catalog::find(state.views, *key);
+    if (!view) throw Error(code::kWrongObjectType, "\"{}\" is not a materialized view", *key);
     co_await change_catalog(session, environment, {step_for(environment, *view, option)});
-  } else if (state.has_relation(name)) {
-    throw Error(code::kWrongObjectType, "\"{}\" is not a materialized view", name);
-  } else if (alter.missing_ok) {
-    session.notice_skipping(undefined_relation(name));
-  } else {
-    throw undefined_relation(name);
   }
   co_return alter.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ? "ALTER VIEW" : "ALTER MATERIALIZED VIEW";
 }

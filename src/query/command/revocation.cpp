@@ -1,6 +1,7 @@
 #include "query/command/revocation.h"
 
 #include "catalog/model/roles.h"
+#include "catalog/model/schemas.h"
 
 namespace millrace::query {
 namespace {
@@ -17,10 +18,30 @@ std::string_view why_kept(const catalog::User& user, Right right, uint32_t relat
   return user.has(Right::kAdmin, relation) ? "they have admin on it" : "they have it on what the view reads";
 }
 
+void check_taken_away(const catalog::State& after, const catalog::User& user,
+                      const catalog::SchemaDef& schema, uint8_t rights) {
+  using catalog::SchemaDef;
+  const uint8_t kept = rights & ((catalog::may_use(after, user.name, schema) ? SchemaDef::kUsage : 0) |
+                                 (catalog::may_create(after, user.name, schema) ? SchemaDef::kCreate : 0));
+  if (kept == 0) return;
+  const std::string_view cause = user.has(Right::kAdmin, kEveryRelation) ? "they are an administrator"
+                                 : (schema.everybody & kept) != 0        ? "PUBLIC has it"
+                                 : owns(after, user.name, schema)        ? "they or one of their roles own it"
+                                 : (user.granted(schema.id) & kept) != 0 ? "one of their roles has it"
+                                                                         : "they have a right on every table";
+  throw Error(sqlstate::kInvalidGrant,
+              "user \"{}\" would keep that right on schema {}, because {}; revoke that first", user.name,
+              schema.name, cause);
+}
+
 void check_taken_away(const catalog::State& after, const catalog::Grant& revoke, uint8_t rights) {
   const auto user = catalog::find(after.users, revoke.user);
-  if (user->rights.empty()) return;
   for (const uint32_t relation : revoke.relations) {
+    if (const auto schema = catalog::find(after.schemas, relation)) {
+      check_taken_away(after, *user, *schema, rights);
+      continue;
+    }
+    if (user->rights.empty()) return;
     for (unsigned each = 1; each <= rights; each <<= 1) {
       const auto right = static_cast<Right>(each);
       if ((rights & each) == 0 || !after.allows(revoke.user, right, relation)) continue;

@@ -56,6 +56,9 @@ void SessionAudit::start(const Node& statement) {
 
 Task<> SessionAudit::note_bound(const Node& statement, const Environment& environment) {
   if (running_.empty()) co_return;
+  // Only now is it known which relations the names stand for.
+  for (size_t place = 0; audit::Action& action : audited_actions(statement, &environment))
+    running_.at(place++).set_object(std::move(action.object));
   const bool is_call = is(&statement, PG_QUERY__NODE__NODE_CALL_STMT);
   if (is_call && !environment.relations_used.empty())
     running_.front().set_object(environment.relations_used.begin()->second);

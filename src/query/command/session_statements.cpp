@@ -17,7 +17,9 @@ std::string setting_value(const PgQuery__VariableSetStmt& set) {
     return fmt::format("INTERVAL '{}'", offset);
   }
   std::vector<std::string> words;
-  for (const Node* arg : MILLRACE_LIST(set, args)) words.push_back(literal_text(*arg));
+  const bool are_names = absl::EqualsIgnoreCase(set.name, "search_path");
+  for (const Node* arg : MILLRACE_LIST(set, args))
+    words.push_back(are_names ? quote_name(literal_text(*arg)) : literal_text(*arg));
   return fmt::format("{}", fmt::join(words, ", "));
 }
 

@@ -8,14 +8,15 @@
 namespace millrace::query {
 namespace {
 
-catalog::ReferenceTable empty_table(const PgQuery__CreateTableAsStmt& create, const Query& query) {
+catalog::ReferenceTable empty_table(std::string key, const PgQuery__CreateTableAsStmt& create,
+                                    const Query& query) {
   std::vector<std::string> names = query.names;
   refuse_if(names.empty(), "a table without columns");
   check_width(names.size());
   if (create.into->n_col_names > names.size())
     throw Error(code::kSyntax, "too many column names were specified");
   rename_columns(names, MILLRACE_LIST(*create.into, col_names));
-  catalog::ReferenceTable table{.name = relation_name(*create.into->rel)};
+  catalog::ReferenceTable table{.name = std::move(key)};
   for (uint32_t column = 0; column < names.size(); ++column) {
     const Modifier modifier = query.modifiers.at(column);
     const Type type = query.plan.types[column];
@@ -55,7 +56,8 @@ Task<ExecutionPtr> create_filled(SessionState& session, const Binder& binder,
     tag = fmt::format("SELECT {}", table.rows.rows);
   }
   catalog::Step step = catalog::CreateReferenceTable{std::move(table)};
-  co_await change_catalog(session, binder.environment, {std::move(step)},
+  co_await change_catalog(session, binder.environment,
+                          with_owner(binder.environment, std::move(step), catalog::bit(Right::kAdmin)),
                           create.if_not_exists ? sqlstate::kDuplicateTable : "");
   co_return completed(std::move(tag));
 }
@@ -64,13 +66,12 @@ Task<ExecutionPtr> create_filled(SessionState& session, const Binder& binder,
 
 Command create_table_as_command(Binder& binder, const PgQuery__CreateTableAsStmt& create) {
   binder.needs_confirmed_catalog = true;
-  binder.environment.require(Right::kAdmin);
-  refuse_if(std::string_view(create.into->rel->relpersistence) != "p", "a TEMPORARY or UNLOGGED table");
+  std::string key = key_of_new_table(binder.environment, *create.into->rel);
   refuse_if(create.into->n_options > 0,
             "CREATE TABLE AS with options (create a stream table, then INSERT into it)");
   Query query = bind_query(binder, *create.query);
   refuse_if(binder.subscribes, "subscribe() in CREATE TABLE AS");
-  catalog::ReferenceTable table = empty_table(create, query);
+  catalog::ReferenceTable table = empty_table(std::move(key), create, query);
   return {{},
           [&binder, &create, table = std::move(table),
            plan = std::move(query.plan)](SessionState& session) mutable {

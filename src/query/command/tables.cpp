@@ -13,6 +13,7 @@
 #include "query/command/open_fields.h"
 #include "query/command/reference_table.h"
 #include "query/command/retention.h"
+#include "query/command/schemas.h"
 #include "query/command/source_pause.h"
 #include "query/parse/errors.h"
 
@@ -263,7 +264,7 @@ uint32_t version_column_of(const TableDef& table, const std::string& name) {
   return column;
 }
 
-catalog::CreateTable define_stream_table(const catalog::State& state, TableDef table,
+catalog::CreateTable define_stream_table(const Environment& environment, TableDef table,
                                          const PgQuery__CreateStmt& create) {
   std::ranges::for_each(table.schema, check_stream_column);
   // Records are hashed and told apart by how their keys are spelt, and the jsonb values 1 and 1.0 are equal.
@@ -282,7 +283,8 @@ catalog::CreateTable define_stream_table(const catalog::State& state, TableDef t
     if (table.valid_from) check_dimension_option(option.name);
     if (option.name == "colocate_with") {
       if (!table.valid_from) throw bad_definition("colocate_with is for a dimension, which needs valid_from");
-      facts = stream_table(state, *option.value);
+      facts = stream_table_named(environment, *option.value);
+      environment.require(Right::kAdmin, facts->id, facts->name);  // Its partitions will hold the rows.
     } else if (option.name == "event_time") {
       event_time = column_of_type(table.schema, option, expr::kTimestamp);
     } else if (option.name == "version_column") {
@@ -385,25 +387,29 @@ Duration duration_of(const Option& option) {
   return duration_of(format::parse_interval(option.value.value_or("")), option.name);
 }
 
-partition::TablePtr stream_table(const catalog::State& state, const std::string& name) {
-  if (partition::TablePtr table = state.stream_table(name)) return table;
-  if (!state.has_relation(name)) throw undefined_relation(name);
-  throw Error(code::kWrongObjectType, "\"{}\" is not a stream table", name);
+partition::TablePtr stream_table(const catalog::State& state, const std::string& key) {
+  if (partition::TablePtr table = state.stream_table(key)) return table;
+  if (!state.has_relation(key)) throw undefined_relation(key);
+  throw Error(code::kWrongObjectType, "\"{}\" is not a stream table", key);
+}
+
+partition::TablePtr stream_table_named(const Environment& environment, std::string_view text) {
+  return stream_table(*environment.catalog,
+                      existing_key(environment, parse_name(*environment.catalog, text)));
 }
 
 Task<std::string> create_table(SessionState& session, Binder& binder, const Statement& statement) {
   const PgQuery__CreateStmt& create = *statement.tree().create_stmt;
-  binder.environment.require(Right::kAdmin);
+  const std::string name = key_of_new_table(binder.environment, *create.relation);
   refuse_if(create.n_inh_relations > 0 || create.of_typename, "INHERITS, PARTITION OF or OF");
-  refuse_if(std::string_view(create.relation->relpersistence) != "p", "a TEMPORARY or UNLOGGED table");
   Columns columns = columns_of(binder.environment, statement);
   const std::vector<uint32_t> key = columns.finish_key();
-  const std::string name = relation_name(*create.relation);
   catalog::Step step;
   if (create.n_options > 0 || create.partspec) {
     // Earlier releases made such tables.
-    if (!binder.environment.catalog->has_relation(name)) catalog::check_stream_table_name(name);
-    step = define_stream_table(*binder.environment.catalog,
+    if (!binder.environment.catalog->has_relation(name))
+      catalog::check_stream_table_name(create.relation->relname);
+    step = define_stream_table(binder.environment,
                                {.name = name, .schema = columns.schema, .key = key, .rules = columns.rules},
                                create);
     check_defaults(std::get<catalog::CreateTable>(step).table);
@@ -412,26 +418,33 @@ Task<std::string> create_table(SessionState& session, Binder& binder, const Stat
     step = catalog::CreateReferenceTable{
         {.name = name, .columns = columns.schema, .key = key, .rows = none, .rules = columns.rules}};
   }
-  co_await change_catalog(session, binder.environment, {std::move(step)},
+  co_await change_catalog(session, binder.environment,
+                          with_owner(binder.environment, std::move(step), catalog::bit(Right::kAdmin)),
                           create.if_not_exists ? sqlstate::kDuplicateTable : "");
   co_return "CREATE TABLE";
 }
 
 Task<std::string> alter_table(SessionState& session, Binder& binder, const Statement& statement) {
   const PgQuery__AlterTableStmt& alter = *statement.tree().alter_table_stmt;
+  const auto changes_owner = [](const Node* node) {
+    return node->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner;
+  };
+  if (std::ranges::any_of(MILLRACE_LIST(alter, cmds), changes_owner))
+    co_return co_await change_owner(session, binder, alter);
   if (alter.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW ||
       alter.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW)
     co_return co_await alter_view(session, binder, alter);
   refuse_if(alter.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
             "ALTER of anything but a table, view or user");
   const Environment& environment = binder.environment;
-  const std::string name = relation_name(*alter.relation);
+  const auto key =
+      co_await relation_to_change(session, environment, name_in(*alter.relation), alter.missing_ok);
+  if (!key) co_return "ALTER TABLE";
+  const std::string& name = *key;
   if (const auto reference = catalog::find(environment.catalog->reference_tables, name)) {
     environment.require(Right::kAdmin, reference->id, name);
     catalog::Step step = co_await altered(session, environment, *reference, statement);
     co_await change_catalog(session, environment, {std::move(step)});
-  } else if (alter.missing_ok && !environment.catalog->has_relation(name)) {
-    session.notice_skipping(undefined_relation(name));
   } else {
     const partition::TablePtr table = stream_table(*environment.catalog, name);
     environment.require(Right::kAdmin, table->id, name);

@@ -2,6 +2,7 @@
 
 #include "catalog/access/login.h"
 #include "catalog/model/room.h"
+#include "catalog/model/schemas.h"
 #include "column/builder.h"
 #include "query/command/contention.h"
 #include "query/command/open_fields.h"
@@ -54,7 +55,8 @@ const catalog::AlterTable* alteration_of(partition::TableId table, const catalog
   return alter && alter->table.id == table ? alter : nullptr;
 }
 
-// The stream table or materialized view that a step gives a view or a retention to, or changes. Zero if none.
+// The stream table or materialized view that a step gives a view, a retention or an owner to, or changes.
+// Zero if none.
 uint32_t subject_of(const catalog::Step& step) {
   return std::visit(Overloaded{
                         [](const catalog::CreateTable& create) {
@@ -65,6 +67,10 @@ uint32_t subject_of(const catalog::Step& step) {
                         [](const catalog::ReplaceView& replace) { return replace.view.id; },
                         [](const catalog::RenameRelation& rename) { return rename.id; },
                         [](const catalog::ResetRetention& reset) { return reset.view; },
+                        [](const catalog::Grant& grant) {
+                          return (grant.rights & catalog::bit(Right::kOwn)) != 0 ? grant.relations.front()
+                                                                                 : 0;
+                        },
                         [](const auto&) { return uint32_t{0}; },
                     },
                     step);
@@ -266,7 +272,14 @@ Task<std::vector<catalog::Dropped>> TransactionState::cascaded() const {
     named.insert(drop->id);
     cascades |= drop->cascade;
   };
-  for (const auto& edit : edits_) {
+  std::set<uint64_t> dropping_schemas;  // Such a statement names none of the relations that it has steps for.
+  for (const auto& edit : std::views::reverse(edits_)) {
+    if (std::holds_alternative<catalog::DropSchema>(edit->step))
+      dropping_schemas.insert(edit->statements.begin(), edit->statements.end());
+    if (!edit->statements.empty() && dropping_schemas.contains(*edit->statements.begin())) {
+      cascades = true;
+      continue;
+    }
     note(std::get_if<catalog::DropTable>(&edit->step));
     note(std::get_if<catalog::DropView>(&edit->step));
   }
@@ -404,11 +417,15 @@ Task<partition::TablePtr> TransactionState::save_new_table(partition::TablePtr t
   Part first{TransactionState(*engine_)};
   Edits others;
   // A colocated dimension cannot be without its table.
-  const partition::TablePtr root = is_draft_id(table->colocate_with)
-                                       ? catalog::find((co_await catalog())->tables, table->colocate_with)
-                                       : table;
+  const CatalogPtr seen = co_await catalog();
+  const partition::TablePtr root =
+      is_draft_id(table->colocate_with) ? catalog::find(seen->tables, table->colocate_with) : table;
+  const std::set<uint32_t> needed{root->id, table->id, schema_of(*seen, root->name)->id,
+                                  schema_of(*seen, table->name)->id};
   for (const auto& edit : edits_) {
-    if (edit->created == root->id || edit->created == table->id || new_ids.contains(subject_of(edit->step))) {
+    if (const auto* alter = std::get_if<catalog::AlterSchema>(&edit->step); alter && alter->name)
+      throw not_separable(table->name, Error(sqlstate::kUnsupported, "a schema is renamed"));
+    if (needed.contains(edit->created) || new_ids.contains(subject_of(edit->step))) {
       move_to(first, *edit);
     } else {
       others.push_back(edit);

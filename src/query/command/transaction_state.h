@@ -39,8 +39,8 @@ class TransactionState {
   // Whether a stream table's definition differs from the catalog's.
   bool defines(partition::TableId table) const;
   // Saves only that definition, so that records can be written. Returns the table as the catalog has it. A
-  // new table brings its views and their retentions. A shorter retention stays in the draft, since other
-  // changes may be what makes it safe.
+  // new table brings its schema, its views and their retentions. A shorter retention stays in the draft,
+  // since other changes may be what makes it safe.
   Task<partition::TablePtr> save_definition(partition::TablePtr table, SessionAudit& audit);
 
  private:

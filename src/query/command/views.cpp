@@ -1,4 +1,6 @@
 // Creating views. Whoever may read what a view reads may create it, and then owns it.
+#include "query/command/views.h"
+
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
 #include "expr/rewrite.h"
@@ -18,16 +20,6 @@
 
 namespace millrace::query {
 namespace {
-
-// An administrator's views are the cluster's.
-std::vector<catalog::Step> with_owner(const Environment& environment, catalog::Step create) {
-  std::vector<catalog::Step> steps{std::move(create)};
-  if (!environment.catalog->allows(environment.user, Right::kAdmin)) {
-    steps.emplace_back(catalog::Grant{
-        environment.user, {catalog::next_draft_id(*environment.catalog)}, catalog::bit(Right::kOwn)});
-  }
-  return steps;
-}
 
 // Records, or the saved windows that stand in for them, are kept until their windows are final.
 void check_retention(const Environment& environment, const catalog::ViewDef& view) {
@@ -123,11 +115,8 @@ Bytes widened_plan(const catalog::ViewDef& view, uint32_t table_columns) {
 // again.
 bool repeats_fixed_view(const catalog::State& state, const catalog::ViewDef& view) {
   const auto old = catalog::find(state.views, view.id);
-  const uint32_t table_columns = window::parse_plan(view.plan).table_columns;
   return (catalog::saved_windows_of(state, view.id) || !catalog::views_above(state, view.id).empty()) &&
-         old->table == view.table && old->source == view.source && old->dimensions == view.dimensions &&
-         old->columns == view.columns &&
-         widened_plan(*old, table_columns) == widened_plan(view, table_columns);
+         computes_alike(*old, view);
 }
 
 std::optional<catalog::ReplaceView> with_new_options(const catalog::ViewDef& old,
@@ -141,10 +130,19 @@ std::optional<catalog::ReplaceView> with_new_options(const catalog::ViewDef& old
   catalog::ReplaceView replace{.view = old, .keeps_results = true};
   replace.view.plan = to_bytes(plan);
   replace.view.sql = repeated.sql;
+  replace.view.zone = repeated.zone;
+  replace.view.date_style = repeated.date_style;
   return replace;
 }
 
 }  // namespace
+
+bool computes_alike(const catalog::ViewDef& stored, const catalog::ViewDef& view) {
+  const uint32_t table_columns = window::parse_plan(view.plan).table_columns;
+  return stored.table == view.table && stored.source == view.source && stored.dimensions == view.dimensions &&
+         stored.columns == view.columns &&
+         widened_plan(stored, table_columns) == widened_plan(view, table_columns);
+}
 
 catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create) {
   refuse_if(create.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "EXPLAIN CREATE TABLE AS");
@@ -166,7 +164,9 @@ catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& c
   for (const auto& [id, name] : binder.environment.relations_used)
     refuse_if(binder.environment.catalog->plain_views.contains(name),
               "a materialized view over a plain view");
-  view.name = relation_name(*create.into->rel);
+  view.name = new_key(binder.environment, name_in(*create.into->rel));
+  view.zone = binder.environment.context.zone;
+  view.date_style = binder.environment.settings.show("DateStyle");
   return view;
 }
 
@@ -209,7 +209,7 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   const std::string bound_to = source ? catalog::fingerprint(*source) : "";
   std::vector<catalog::Step> steps;
   if (view.id == 0) {
-    steps = with_owner(environment, catalog::CreateView{.view = view, .source_fingerprint = bound_to});
+    steps = with_owner(environment, catalog::CreateView{.view = view, .source_fingerprint = bound_to}, 0);
   } else if (!repeats_fixed_view(*environment.catalog, view)) {
     view.authors = authors_of_replacement(environment);
     window::note_replaced(view, *environment.catalog->views.at(view.name));
@@ -244,12 +244,13 @@ Command create_plain_view_command(Binder& binder, const Statement& statement) {
   binder.needs_confirmed_catalog = true;
   const Environment& environment = binder.environment;
   catalog::PlainView view = define_plain_view(binder, statement);
-  if (view.sources.empty()) environment.require(Right::kAdmin);
+  if (view.sources.empty() && !may_create_tables(environment, view.name)) environment.require(Right::kAdmin);
   if (statement.tree().view_stmt->replace)
     view.id = id_to_replace(environment, environment.catalog->plain_views, view.name, "view");
   if (view.id != 0) view.authors = authors_of_replacement(environment);
   std::vector<catalog::Step> steps{catalog::PutPlainView{view}};
-  if (view.id == 0) steps = with_owner(environment, steps.front());
+  if (view.id == 0)
+    steps = with_owner(environment, steps.front(), view.sources.empty() ? catalog::bit(Right::kRead) : 0);
   expect_open_fields(*environment.catalog, view, steps);
   return changing(environment, std::move(steps), "CREATE VIEW");
 }

@@ -138,7 +138,7 @@ Command upsert_command(Binder& binder, const PgQuery__InsertStmt& insert, const 
       bind_on_conflict(binder, insert, {target.columns(), key, target.stream != nullptr});
   // The update reads the stored rows.
   for (const Right right : update ? std::vector{Right::kUpdate, Right::kRead} : std::vector<Right>())
-    binder.environment.require(right, target.id(), insert.relation->relname);
+    binder.environment.require(right, target.id(), target.name());
   if (const expr::Context& context = binder.environment.context; update && context.may_be_stored)
     place_stored_times(*update, target.stream->event_time, context);
   add_length_limits(rows, target.rules());  // Keys are compared as they would be stored.
@@ -171,7 +171,7 @@ Task<ExecutionPtr> insert_and_return(SessionState& session, Target target, Plan 
 Command returning_command(Binder& binder, const PgQuery__InsertStmt& insert, const Target& target,
                           Plan rows) {
   refuse_if(target.stream || insert.on_conflict_clause, "RETURNING");
-  binder.environment.require(Right::kRead, target.id(), insert.relation->relname);
+  binder.environment.require(Right::kRead, target.id(), target.name());
   const Query returned = bind_returning(binder, insert, target.columns());
   check_width(returned.names.size());
   return {returned.columns(), [target, rows = std::move(rows), traits = PlanTraits(binder),
@@ -286,7 +286,7 @@ partition::TablePtr bind_called_table(Binder& binder, const Expr& name, Right ri
   binder.environment.context.refuses_unclear_times = true;
   partition::TablePtr table;
   if (!name.is_null()) {
-    table = stream_table(*binder.environment.catalog, *name.value);
+    table = stream_table_named(binder.environment, *name.value);
     binder.environment.require(right, table->id, table->name);
     if (zone_by_table(binder.environment.settings, table->options.zone) != table->options.zone) {
       binder.environment.context.lacks_zone = true;

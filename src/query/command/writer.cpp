@@ -22,13 +22,19 @@ bool has_right(const SessionState& session, Right right, const partition::TableD
 
 class StreamWriter : public Writer {
  public:
-  StreamWriter(SessionState& session, partition::TablePtr table, TakeConflicts take_conflicts)
+  StreamWriter(SessionState& session, partition::TablePtr table, QualifiedName name,
+               TakeConflicts take_conflicts)
       : session_(session),
+        name_(std::move(name)),
         take_conflicts_(std::move(take_conflicts)),
         feed_(session.settings.show("millrace.feed")),
         request_(session.engine.feeds.begin(
             std::move(table), feed_,
-            {.authorise = [this] { check_right(session_, Right::kWrite, *request_.table()); },
+            {.authorise =
+                 [this] {
+                   check_right(session_, Right::kWrite, *request_.table());
+                   check_not_hidden();
+                 },
              .takes_table_zone = !session.settings.has_zone(),
              .may_correct = [this] { return has_right(session_, Right::kUpdate, *request_.table()); },
              .revives = true,
@@ -134,6 +140,19 @@ class StreamWriter : public Writer {
     ended_one_.notify();
   }
 
+  // An old copy of the catalog may have lacked a namesake that comes earlier in the search path.
+  void check_not_hidden() const {
+    const CatalogPtr state = session_.engine.catalog.state();
+    if (!name_.schema.empty() || state->schemas.size() < 2 || !session_.draft.empty()) return;
+    const std::string& own = request_.table()->name;
+    const std::string found =
+        find_key({.catalog = state, .user = session_.login.user, .settings = session_.settings}, name_)
+            .value_or(own);
+    if (found == own) return;
+    throw Error(sqlstate::kUnavailable,
+                R"("{}" has come to mean "{}" while this input was read; send it again)", name_.name, found);
+  }
+
   // The statement may have been bound by an old copy of the catalog.
   [[noreturn]] void rethrow_failure() const {
     try {
@@ -159,6 +178,7 @@ class StreamWriter : public Writer {
   }
 
   SessionState& session_;
+  QualifiedName name_;
   TakeConflicts take_conflicts_;
   std::string feed_;
   feed::Request request_;
@@ -209,8 +229,11 @@ Task<> hold_watermark(SessionState& session, partition::TablePtr table) {
 }  // namespace
 
 Target::Target(Binder& binder, const PgQuery__RangeVar& relation, Right right)
-    : catalog(binder.environment.catalog) {
-  const std::string name = relation_name(relation);
+    : catalog(binder.environment.catalog), given_name(name_in(relation)) {
+  // PostgreSQL tells of a missing schema in all but INSERT, UPDATE and DELETE.
+  if (right == Right::kTruncate || right == Right::kAdmin)
+    check_schema_exists(binder.environment, given_name);
+  const std::string name = existing_key(binder.environment, given_name);
   reference = catalog::find(catalog->reference_tables, name);
   if (!reference) stream = stream_table(*catalog, name);
   binder.needs_confirmed_catalog |= reference != nullptr;
@@ -265,7 +288,7 @@ Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
         target.may_get_reference_rows && session.effects.has_used_now() && !session.draft.empty();
     if (target.gets_other_keys_again || may_copy_now) session.effects.note_unrepeatable();
     co_await hold_watermark(session, table);
-    co_return std::make_unique<StreamWriter>(session, table, std::move(take_conflicts));
+    co_return std::make_unique<StreamWriter>(session, table, target.given_name, std::move(take_conflicts));
   }
   session.check_may_change();
   co_return std::make_unique<ReferenceWriter>(session, std::move(target));

@@ -13,12 +13,14 @@ struct Target {
   Target(Binder& binder, const PgQuery__RangeVar& relation, Right right = Right::kWrite);
 
   uint32_t id() const { return stream ? stream->id : reference->id; }
+  const std::string& name() const { return stream ? stream->name : reference->name; }
   const Schema& columns() const { return stream ? stream->schema : reference->columns; }
   const ColumnRules& rules() const { return stream ? stream->rules : reference->rules; }
   // A constant for each column. It is NULL for those that the statement has `given`.
   std::vector<Expr> defaults(const Environment& environment, std::span<const uint32_t> given) const;
 
   CatalogPtr catalog;
+  QualifiedName given_name;
   partition::TablePtr stream;
   std::shared_ptr<const catalog::ReferenceTable> reference;  // If it is no stream table.
   bool gets_other_keys_again = false;  // From a second run of the statement, as with now() in a key.

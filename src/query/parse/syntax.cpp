@@ -1,7 +1,9 @@
 #include "query/parse/syntax.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
+#include <pg_query.h>
 
 #include <map>
 
@@ -103,7 +105,7 @@ std::optional<std::string> table_of_windows(const PgQuery__FuncCall& call) {
       table = arg->named_arg_expr->arg;
   }
   if (is(table, PG_QUERY__NODE__NODE_A_CONST) && table->a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL)
-    return literal_text(*table);
+    return literal_text(*table).contains('"') ? kComputedName : literal_text(*table);
   if (!is(table, PG_QUERY__NODE__NODE_COLUMN_REF)) return kComputedName;
   return table->column_ref->n_fields == 1 ? std::optional(column_name_for(*table)) : std::nullopt;
 }
@@ -116,13 +118,40 @@ void add_mentions(const ProtobufCMessage& tree, std::map<std::string, size_t>& c
     if (const auto table = table_of_windows(reinterpret_cast<const PgQuery__FuncCall&>(tree)))
       ++counts[*table];
   }
-  for (const ProtobufCFieldDescriptor& field :
-       std::span(tree.descriptor->fields, tree.descriptor->n_fields)) {
-    for (const ProtobufCMessage* child : children_in(tree, field)) add_mentions(*child, counts);
-  }
+  for_each_child(tree, [&](const ProtobufCMessage& child) { add_mentions(child, counts); });
+}
+
+// Whether it can stand for a name in every place.
+bool is_unreserved(const std::string& word) {
+  const PgQueryScanResult scan = pg_query_scan(word.c_str());
+  PgQuery__ScanResult* const scanned =
+      pg_query__scan_result__unpack(nullptr, scan.pbuf.len, reinterpret_cast<const uint8_t*>(scan.pbuf.data));
+  const bool is_free = scanned != nullptr && scanned->n_tokens == 1 &&
+                       scanned->tokens[0]->keyword_kind <= PG_QUERY__KEYWORD_KIND__UNRESERVED_KEYWORD;
+  pg_query__scan_result__free_unpacked(scanned, nullptr);
+  pg_query_free_scan_result(scan);
+  return is_free;
 }
 
 }  // namespace
+
+std::string quote_name(std::string_view name) {
+  const auto is_plain = [](char letter) {
+    return absl::ascii_islower(letter) || absl::ascii_isdigit(letter) || letter == '_';
+  };
+  std::string word(name);
+  if (!word.empty() && !absl::ascii_isdigit(word.front()) && std::ranges::all_of(word, is_plain) &&
+      is_unreserved(word))
+    return word;
+  return '"' + absl::StrReplaceAll(word, {{"\"", "\"\""}}) + '"';
+}
+
+void for_each_child(const ProtobufCMessage& tree, const std::function<void(const ProtobufCMessage&)>& visit) {
+  for (const ProtobufCFieldDescriptor& field :
+       std::span(tree.descriptor->fields, tree.descriptor->n_fields)) {
+    for (const ProtobufCMessage* child : children_in(tree, field)) visit(*child);
+  }
+}
 
 std::map<std::string, size_t> count_mentions(const ProtobufCMessage& tree) {
   std::map<std::string, size_t> counts;

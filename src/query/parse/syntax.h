@@ -3,6 +3,7 @@
 
 #include <pg_query/pg_query.pb-c.h>
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -27,6 +28,12 @@ Nodes items_of(const Node& list);
 std::vector<std::string> strings_of(Nodes nodes);
 // The name of a function, operator or type. It may be qualified by pg_catalog, and by no other schema.
 std::string builtin_name(Nodes qualified_name);
+
+// With quotes, unless SQL reads it the same without.
+std::string quote_name(std::string_view name);
+
+// Calls `visit` for each message directly inside one.
+void for_each_child(const ProtobufCMessage& tree, const std::function<void(const ProtobufCMessage&)>& visit);
 
 // How often a statement, or a part of one, names each relation without a schema. A name that an
 // expression gives, which may be any, counts under kComputedName.

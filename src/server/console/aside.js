@@ -41,9 +41,18 @@ async function filterOf(relation) {
   ].filter(Boolean).join(' AND ');
 }
 
+// Only the catalog knows which part of a name with a dot or a quote is the schema.
+async function asideOf(key) {
+  const [parts] = /^"|\./.test(key) ? await select(`SELECT nspname AS schema, relname AS name
+    FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relfullname = ${quoteText(key)}`) : [];
+  const {schema, name} = parts ?? {schema: 'public', name: key};
+  return `${quoteName(schema)}.${quoteName(`${name}_aside`)}`;
+}
+
 export async function showAside() {
   if (!tableName) return;
-  const [question, relation, period] = [asked, quoteName(`${tableName}_aside`), $('#aside-period').value];
+  const [question, period] = [asked, $('#aside-period').value];
+  const relation = await asideOf(tableName);
   const filter = await filterOf(relation);
   const found = `FROM ${relation} WHERE aside_at > now() - interval ${quoteText(`1 ${period}`)} AND ${filter || 'true'}`;
   const [reasons, newest] = await Promise.all([

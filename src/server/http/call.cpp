@@ -4,6 +4,7 @@
 #include <simdjson.h>
 
 #include "audit/log.h"
+#include "catalog/model/names.h"
 #include "format/print.h"
 #include "server/access.h"
 #include "server/input_charge.h"
@@ -26,7 +27,8 @@ void Call::require(Right right, uint32_t relation, std::string_view name) const 
 Task<std::shared_ptr<const catalog::State>> Call::catalog_for(Right right, std::string relation) const {
   const auto state = services.catalog.state();
   const auto allows = [&](const auto& def) { return def && state->allows(login.user, right, def->id); };
-  if (!allows(catalog::find(state->tables, relation)) && !allows(catalog::find(state->views, relation)))
+  const std::string key = key_named(*state, relation);
+  if (!allows(catalog::find(state->tables, key)) && !allows(catalog::find(state->views, key)))
     or_throw(co_await services.catalog.sync());
   co_return services.catalog.state();
 }

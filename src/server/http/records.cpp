@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "catalog/model/names.h"
 #include "feed/fields.h"
 #include "format/parse.h"
 #include "format/print.h"
@@ -67,6 +68,7 @@ feed::Progress progress_of(const Request& request, const format::Options& option
 
 Task<partition::TablePtr> find_table(const Call& call, std::string name) {
   const auto state = co_await call.catalog_for(Right::kWrite, name);
+  name = key_named(*state, name);
   partition::TablePtr table = state->stream_table(name);
   if (!table && state->has_relation(name)) throw Error("42809", "\"{}\" is not a stream table", name);
   if (!table) throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", name);

@@ -6,6 +6,7 @@
 #include <deque>
 #include <ranges>
 
+#include "catalog/model/names.h"
 #include "format/parse.h"
 #include "query/service.h"
 #include "server/http/call.h"
@@ -51,13 +52,14 @@ Task<window::SubscribeRequest> subscription_of(const Call& call) {
   if (catalog::Service& catalog = call.services.catalog; !co_await catalog.sync()) {
     std::vector<uint32_t> known;
     for (const std::string& name : request.parameter_list("view"))
-      known.push_back(catalog.state()->id_of(name).value_or(kEveryRelation));
+      known.push_back(catalog.state()->id_of(key_named(*catalog.state(), name)).value_or(kEveryRelation));
     or_throw(co_await catalog.confirm_definitions(known));
   }
   for (const std::string& name : request.parameter_list("view")) {
-    window::ViewPtr view = catalog::find((co_await call.catalog_for(Right::kRead, name))->views, name);
+    const auto state = co_await call.catalog_for(Right::kRead, name);
+    window::ViewPtr view = catalog::find(state->views, key_named(*state, name));
     if (!view) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
-    call.require(Right::kRead, view->id, name);
+    call.require(Right::kRead, view->id, view->name);
     if (std::ranges::count(wanted.views, view) == 0) wanted.views.push_back(std::move(view));
   }
   if (wanted.views.empty())

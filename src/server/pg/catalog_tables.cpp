@@ -23,8 +23,7 @@ constexpr int64_t kUnknownTypeOid = 705;
 constexpr int64_t kArrayReceiveOid = 2400;
 constexpr int64_t kVarcharOid = 1043;
 constexpr int64_t kTablespaceOid = 1663;
-const std::map<std::string, int64_t> kSchemas = {
-    {"pg_catalog", 11}, {"public", 2200}, {"information_schema", 2201}, {"millrace", 2202}};
+constexpr int64_t kCatalogSchemaOid = 11;
 
 // As text, or NULL.
 struct Value {
@@ -52,6 +51,7 @@ struct Sight {
   const catalog::State& state;
   std::vector<Relation> relations;
   std::string user;
+  std::map<std::string, Namespace> schemas;
 };
 
 struct Definition {
@@ -74,7 +74,9 @@ Definition pg_class() {
            {"relvisible", kBool},
            {"reloptions", kText},
            {"reldefinition", kText},
-           {"relacl", kText}},
+           {"relacl", kText},
+           {"relownername", kText},
+           {"relfullname", kText}},
           {{{"relowner", kOid}, kOwnerOid},
            {{"relchecks", kSmall}, 0},
            {{"relhasrules", kBool}, false},
@@ -93,13 +95,13 @@ Definition pg_class() {
           [](const Sight& sight) {
             Table rows;
             for (const Relation& one : sight.relations) {
-              const int64_t schema = kSchemas.at(one.schema);
+              const int64_t schema = sight.schemas.at(one.schema).oid;
               rows.push_back({one.oid, one.name, schema, static_cast<char>(one.kind), 0, !one.key.empty(),
-                              one.schema == "public" || one.schema == "pg_catalog", one.options,
-                              one.definition, one.privileges});
+                              one.is_visible, one.options, one.definition, one.privileges, one.owner,
+                              one.key_in_catalog});
               if (!one.key.empty())
-                rows.push_back(
-                    {one.key_oid(), one.key_name(), schema, 'i', kIndexMethodOid, false, true, "", "", ""});
+                rows.push_back({one.key_oid(), one.key_name(), schema, 'i', kIndexMethodOid, false,
+                                one.is_visible, "", "", "", one.owner, ""});
             }
             return rows;
           }};
@@ -119,15 +121,61 @@ template <Relation::Kind kKind>
 Table names_of_kind(const Sight& sight) {
   Table rows;
   for (const Relation& one : sight.relations) {
-    if (one.kind == kKind) rows.push_back({one.schema, one.name, one.definition});
+    if (one.kind == kKind) rows.push_back({one.schema, one.name, one.owner, one.definition});
   }
   return rows;
 }
 
-Table schemas(const Sight&) {
-  Table rows;
-  for (const auto& [name, oid] : kSchemas) rows.push_back({name, oid});
-  return rows;
+Definition pg_namespace() {
+  return {"pg_catalog",
+          "pg_namespace",
+          {{"nspname", kText}, {"oid", kOid}, {"nspownername", kText}, {"nspacl", kText}},
+          {{{"nspowner", kOid}, kOwnerOid}},
+          [](const Sight& sight) {
+            Table rows;
+            for (const auto& [name, one] : sight.schemas)
+              rows.push_back({name, one.oid, one.owner, one.privileges});
+            return rows;
+          }};
+}
+
+Definition information_schemata() {
+  return {"information_schema",
+          "schemata",
+          {{"schema_name", kText}, {"schema_owner", kText}},
+          {{{"catalog_name", kText}, "millrace"}},
+          [](const Sight& sight) {
+            Table rows;
+            for (const auto& [name, one] : sight.schemas) {
+              if (one.is_usable) rows.push_back({name, one.owner});
+            }
+            return rows;
+          }};
+}
+
+int64_t oid_of_catalog_table(const Sight& sight, std::string_view name) {
+  const auto is_it = [&](const Relation& one) { return one.schema == "pg_catalog" && one.name == name; };
+  return std::ranges::find_if(sight.relations, is_it)->oid;
+}
+
+Definition pg_description() {
+  return {"pg_catalog",
+          "pg_description",
+          {{"objoid", kOid}, {"classoid", kOid}, {"objsubid", kInt}, {"description", kText}},
+          {},
+          [](const Sight& sight) {
+            Table rows;
+            const int64_t of_relations = oid_of_catalog_table(sight, "pg_class");
+            const int64_t of_schemas = oid_of_catalog_table(sight, "pg_namespace");
+            for (const Relation& one : sight.relations) {
+              for (const auto& [column, text] : one.comments)
+                rows.push_back({one.oid, of_relations, column, text});
+            }
+            for (const auto& [name, one] : sight.schemas) {
+              if (one.comment) rows.push_back({one.oid, of_schemas, 0, one.comment});
+            }
+            return rows;
+          }};
 }
 
 Definition pg_attribute() {
@@ -242,7 +290,7 @@ Definition pg_type() {
        {"typcategory", kText},
        {"typelem", kOid},
        {"typreceive", kOid}},
-      {{{"typnamespace", kOid}, kSchemas.at("pg_catalog")},
+      {{{"typnamespace", kOid}, kCatalogSchemaOid},
        {{"typnotnull", kBool}, false},
        {{"typtypmod", kInt}, -1},
        {{"typbasetype", kOid}, 0},
@@ -458,21 +506,21 @@ std::vector<Definition> definitions() {
       information_columns(),
       information_constraints(),
       information_key_columns(),
-      {"information_schema",
-       "schemata",
-       {{"schema_name", kText}},
-       {{{"catalog_name", kText}, "millrace"}},
-       schemas},
-      {"pg_catalog", "pg_namespace", {{"nspname", kText}, {"oid", kOid}}, {}, schemas},
-      {"pg_catalog", "pg_tables", {{"schemaname", kText}, {"tablename", kText}}, {}, names_of_kind<kTable>},
+      information_schemata(),
+      pg_namespace(),
+      {"pg_catalog",
+       "pg_tables",
+       {{"schemaname", kText}, {"tablename", kText}, {"tableowner", kText}},
+       {},
+       names_of_kind<kTable>},
       {"pg_catalog",
        "pg_views",
-       {{"schemaname", kText}, {"viewname", kText}, {"definition", kText}},
+       {{"schemaname", kText}, {"viewname", kText}, {"viewowner", kText}, {"definition", kText}},
        {},
        names_of_kind<kView>},
       {"pg_catalog",
        "pg_matviews",
-       {{"schemaname", kText}, {"matviewname", kText}, {"definition", kText}},
+       {{"schemaname", kText}, {"matviewname", kText}, {"matviewowner", kText}, {"definition", kText}},
        {},
        names_of_kind<kMaterializedView>},
       {"pg_catalog",
@@ -504,9 +552,7 @@ std::vector<Definition> definitions() {
       {"pg_catalog", "pg_collation", {{"oid", kOid}, {"collname", kText}, {"collnamespace", kOid}}},
       {"pg_catalog", "pg_opclass", {{"oid", kOid}, {"opcname", kText}, {"opcdefault", kBool}}},
       {"pg_catalog", "pg_attrdef", {{"adrelid", kOid}, {"adnum", kSmall}}},
-      {"pg_catalog",
-       "pg_description",
-       {{"objoid", kOid}, {"classoid", kOid}, {"objsubid", kInt}, {"description", kText}}},
+      pg_description(),
       {"pg_catalog",
        "pg_extension",
        {{"oid", kOid}, {"extname", kText}, {"extversion", kText}, {"extnamespace", kOid}}},
@@ -536,11 +582,10 @@ Batch batch_of(const Definition& definition, const Table& rows) {
 
 // On a worker, since a cluster may have thousands of views.
 Task<Batch> read(const Definition& definition, const Services& services, const query::Viewer& viewer) {
-  return offload(
-      services.runtime, Priority::kScan,
-      [definition, user = viewer.user, state = viewer.catalog, system = services.queries.tables()] {
-        return batch_of(definition, definition.rows({*state, relations_of(*state, system, user), user}));
-      });
+  return offload(services.runtime, Priority::kScan, [definition, viewer, system = services.queries.tables()] {
+    return batch_of(definition, definition.rows({*viewer.catalog, relations_of(viewer, system), viewer.user,
+                                                 namespaces_of(viewer)}));
+  });
 }
 
 }  // namespace

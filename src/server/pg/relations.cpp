@@ -1,7 +1,10 @@
 #include "server/pg/relations.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "catalog/model/schemas.h"
 #include "format/print.h"
 
 namespace millrace::server::pg {
@@ -10,6 +13,7 @@ namespace {
 // PostgreSQL keeps the numbers below the second for itself.
 constexpr int64_t kFirstSystemOid = 10'000;
 constexpr int64_t kFirstUserOid = 16'384;
+constexpr int64_t kFirstPublicOid = 2200;
 
 // Leaves room for a table's key and its aside table.
 int64_t oid_of(uint32_t id) { return kFirstUserOid + 4 * int64_t{id}; }
@@ -62,6 +66,46 @@ std::string privileges_of(const catalog::State& state, uint32_t relation, uint32
   return text;
 }
 
+std::optional<std::string> privileges_of(const catalog::State& state, const catalog::SchemaDef& schema) {
+  std::vector<std::string> lines;
+  const auto add = [&](std::string_view user, uint8_t rights) {
+    if ((rights & catalog::kOwnsSchema) != 0)
+      rights |= catalog::SchemaDef::kUsage | catalog::SchemaDef::kCreate;
+    if (rights == 0) return;
+    lines.push_back(fmt::format("{}={}{}/{}", user, (rights & catalog::SchemaDef::kUsage) != 0 ? "U" : "",
+                                (rights & catalog::SchemaDef::kCreate) != 0 ? "C" : "", kCluster));
+  };
+  add("", schema.everybody);
+  for (const auto& [name, user] : state.users) add(name, user->own(schema.id));
+  return lines.empty() ? std::nullopt : std::optional(fmt::format("{}", fmt::join(lines, "\n")));
+}
+
+std::string shown_owner(const catalog::State& state, uint32_t id) {
+  std::string owner = catalog::owner_of(state, id);
+  return owner.empty() ? kCluster : owner;
+}
+
+catalog::Comments comments_on(const catalog::State& state, uint32_t id) {
+  const auto found = state.comments.find(id);
+  return found == state.comments.end() ? catalog::Comments() : *found->second;
+}
+
+// A relation that the viewer has no right on hides a later one too.
+bool is_visible(const query::Viewer& viewer, std::span<const query::VirtualTable> system,
+                const Relation& relation) {
+  const catalog::State& state = *viewer.catalog;
+  for (const std::string& schema : viewer.search_path) {
+    if (schema == relation.schema) return true;
+    const auto is_namesake = [&](const query::VirtualTable& table) {
+      return table.schema == schema && table.name == relation.name;
+    };
+    if (catalog::is_system_schema(schema) ? std::ranges::any_of(system, is_namesake)
+                                          : state.has_relation(key_of(state, {schema, relation.name})))
+      return false;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<uint32_t> Relation::length_of(uint32_t column) const {
@@ -91,44 +135,69 @@ std::optional<int64_t> Relation::key_position(size_t column) const {
   return found == key.end() ? std::nullopt : std::optional(found - key.begin() + 1);
 }
 
-std::vector<Relation> relations_of(const catalog::State& state, std::span<const query::VirtualTable> system,
-                                   const std::string& user) {
+std::map<std::string, Namespace> namespaces_of(const query::Viewer& viewer) {
+  const catalog::State& state = *viewer.catalog;
+  std::map<std::string, Namespace> all;
+  for (const Namespace& system :
+       {Namespace{11, "pg_catalog"}, {2201, "information_schema"}, {2202, "millrace"}})
+    all.emplace(system.name, system);
+  for (const auto& [name, schema] : state.schemas) {
+    const catalog::Comments comments = comments_on(state, schema->id);
+    all[name] = {schema->id == catalog::SchemaDef::kFirstPublicId ? kFirstPublicOid : oid_of(schema->id),
+                 name,
+                 shown_owner(state, schema->id),
+                 privileges_of(state, *schema),
+                 comments.empty() ? std::nullopt : std::optional(comments.at(0)),
+                 catalog::may_use(state, viewer.user, *schema)};
+  }
+  return all;
+}
+
+std::vector<Relation> relations_of(const query::Viewer& viewer, std::span<const query::VirtualTable> system) {
   using enum Relation::Kind;
+  const catalog::State& state = *viewer.catalog;
   std::vector<Relation> all;
-  const auto viewer = catalog::find(state.users, user);
-  // `table` is the one that a view is over.
+  const auto user = catalog::find(state.users, viewer.user);
+  // `relation` has its key for a name. `table` is the one that a view is over.
   const auto add = [&](Relation relation, uint32_t id, uint32_t table = kEveryRelation) {
+    const auto [schema, name] = parts_of(state, relation.name);
     const bool has_any =
-        viewer && (viewer->granted(kEveryRelation) | viewer->granted(id) | viewer->granted(table)) != 0;
+        user && ((user->granted(kEveryRelation) | user->granted(id) | user->granted(table)) != 0 ||
+                 catalog::owns(state, viewer.user, *state.schemas.at(schema)));
     if (state.requires_login() && !has_any &&
-        !(relation.kind == kView && state.allows(user, Right::kRead, id)))
+        !(relation.kind == kView && state.allows(viewer.user, Right::kRead, id)))
       return;
+    relation.schema = schema;
+    relation.key_in_catalog = std::exchange(relation.name, name);
     relation.privileges = privileges_of(state, id, table);
+    relation.owner = shown_owner(state, id);
+    if (relation.oid == oid_of(id)) relation.comments = comments_on(state, id);
     all.push_back(std::move(relation));
   };
-  for (const auto& [name, table] : state.tables) {
+  for (const auto& [key, table] : state.tables) {
     if (table->rollup) continue;
-    add({oid_of(table->id), "public", name, kTable, table->schema, table->key, options_of(state, *table), "",
-         "", table->rules},
+    add({oid_of(table->id), "", key, kTable, table->schema, table->key, options_of(state, *table), "", "",
+         table->rules},
         table->id);
-    add({oid_of(table->id) + 2, "public", name + std::string(catalog::kAsideSuffix), kTable,
+    add({oid_of(table->id) + 2, "", with_suffix(state, key, catalog::kAsideSuffix), kTable,
          partition::aside_schema(*table)},
         table->id);
   }
-  for (const auto& [name, table] : state.reference_tables)
-    add({oid_of(table->id), "public", name, kTable, table->columns, table->key, "", "", "", table->rules},
+  for (const auto& [key, table] : state.reference_tables)
+    add({oid_of(table->id), "", key, kTable, table->columns, table->key, "", "", "", table->rules},
         table->id);
-  for (const auto& [name, view] : state.views) {
+  for (const auto& [key, view] : state.views) {
     Schema columns = view->columns;
     columns.push_back({"window_status", {TypeId::kText}});
-    add({oid_of(view->id), "public", name, kMaterializedView, std::move(columns), {}, "", view->sql},
-        view->id, view->table);
+    add({oid_of(view->id), "", key, kMaterializedView, std::move(columns), {}, "", view->sql}, view->id,
+        view->table);
   }
-  for (const auto& [name, view] : state.plain_views)
-    add({oid_of(view->id), "public", name, kView, view->columns, {}, "", view->sql}, view->id);
+  for (const auto& [key, view] : state.plain_views)
+    add({oid_of(view->id), "", key, kView, view->columns, {}, "", view->sql}, view->id);
   for (int64_t oid = kFirstSystemOid; const query::VirtualTable& table : system) {
     all.push_back({oid++, table.schema, table.name, kView, table.columns});
   }
+  for (Relation& relation : all) relation.is_visible = is_visible(viewer, system, relation);
   return all;
 }
 

@@ -6,6 +6,19 @@
 
 namespace millrace::server::pg {
 
+// Stands for the owner of what has none.
+inline constexpr const char* kCluster = "millrace";
+
+// A schema.
+struct Namespace {
+  int64_t oid;
+  std::string name;
+  std::string owner = kCluster;
+  std::optional<std::string> privileges;  // As a relation's.
+  std::optional<std::string> comment;
+  bool is_usable = true;  // By the viewer.
+};
+
 struct Relation {
   enum class Kind : char { kTable = 'r', kView = 'v', kMaterializedView = 'm' };
 
@@ -19,6 +32,10 @@ struct Relation {
   std::string definition;
   std::string privileges;  // A line such as "ana=ar/millrace" for each user who has any.
   ColumnRules rules;
+  std::string key_in_catalog;
+  std::string owner = kCluster;
+  catalog::Comments comments;
+  bool is_visible = false;  // Its name alone stands for it, by the search path.
 
   std::optional<uint32_t> length_of(uint32_t column) const;
   std::optional<std::string> default_of(uint32_t column) const;
@@ -32,8 +49,9 @@ struct Relation {
   std::optional<int64_t> key_position(size_t column) const;
 };
 
-// Those that `user` has a right on.
-std::vector<Relation> relations_of(const catalog::State& state, std::span<const query::VirtualTable> system,
-                                   const std::string& user);
+// By name.
+std::map<std::string, Namespace> namespaces_of(const query::Viewer& viewer);
+// Those that the viewer has a right on.
+std::vector<Relation> relations_of(const query::Viewer& viewer, std::span<const query::VirtualTable> system);
 
 }  // namespace millrace::server::pg

@@ -1,0 +1,60 @@
+#include "backup/command/schemas.h"
+
+#include "catalog/model/schemas.h"
+
+namespace millrace::backup {
+namespace {
+
+using catalog::State;
+
+bool may_be_repeated(const State& /*state*/) { return false; }
+
+}  // namespace
+
+void keep_schemas_in_use(const State& all, State& kept) {
+  kept.schemas.clear();
+  const auto keep = [&](const auto& defs) {
+    for (const auto& [key, def] : defs) {
+      if (const auto schema = catalog::schema_of(all, key)) kept.schemas[schema->name] = schema;
+      if (const auto found = all.comments.find(def->id); found != all.comments.end())
+        kept.comments.insert(*found);
+    }
+  };
+  keep(kept.tables);
+  keep(kept.reference_tables);
+  keep(kept.views);
+}
+
+Task<> restore_schemas(const Session& session, const State& original) {
+  const State present = co_await session.state();
+  for (const auto& [name, schema] : original.schemas) {
+    const auto found = catalog::find(present.schemas, name);
+    if (!found) {
+      co_await session.change({catalog::CreateSchema{.name = name, .everybody = schema->everybody}},
+                              [&](const State& state) { return state.schemas.contains(name); });
+    } else if (found->everybody == schema->everybody || original.users.empty()) {
+      continue;
+    } else if (catalog::relations_in(present, name).empty() && present.users.size() <= 1) {
+      // Nobody relies on it yet.
+      const catalog::AlterSchema as_saved{.id = found->id,
+                                          .granted_to_all = schema->everybody,
+                                          .revoked_from_all = static_cast<uint8_t>(~schema->everybody)};
+      co_await session.change({as_saved}, may_be_repeated);
+    } else {
+      session.report(fmt::format(
+          "PUBLIC keeps its rights on this cluster's schema {}. It had others in the backup", name));
+    }
+  }
+}
+
+Task<> restore_comments(const Session& session, const State& original,
+                        const std::map<uint32_t, uint32_t>& new_ids) {
+  const State present = co_await session.state();
+  for (const auto& [id, comments] : original.comments) {
+    // A schema that the cluster had already keeps its own.
+    if (!new_ids.contains(id) || present.comments.contains(new_ids.at(id))) continue;
+    co_await session.change({catalog::SetComments{new_ids.at(id), *comments}}, may_be_repeated);
+  }
+}
+
+}  // namespace millrace::backup

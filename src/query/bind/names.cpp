@@ -1,0 +1,103 @@
+#include "query/bind/names.h"
+
+#include "catalog/model/schemas.h"
+#include "query/parse/errors.h"
+
+namespace millrace::query {
+namespace {
+
+void check_database(std::string_view name) {
+  if (!name.empty() && name != "millrace")
+    unsupported(fmt::format("a reference to another database, \"{}\",", name));
+}
+
+void refuse_system_schema(std::string_view schema) {
+  if (catalog::is_system_schema(schema))
+    unsupported(fmt::format("changing anything in schema \"{}\"", schema));
+}
+
+}  // namespace
+
+QualifiedName name_in(const PgQuery__RangeVar& relation) {
+  check_database(relation.catalogname);
+  return {relation.schemaname, relation.relname};
+}
+
+QualifiedName name_in(const std::vector<std::string>& parts) {
+  if (parts.size() > 3) throw Error(code::kSyntax, "improper qualified name (too many dotted names)");
+  if (parts.size() == 3) check_database(parts.front());
+  return {parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back()};
+}
+
+std::vector<std::string> session_path(const Environment& environment, bool implicit) {
+  const std::shared_ptr<const catalog::State> state = environment.whole_catalog();
+  std::vector<std::string> path;
+  for (std::string& name : environment.settings.listed_schemas()) {
+    if (name == "$user") name = environment.user;
+    const auto schema = catalog::find(state->schemas, name);
+    const bool is_usable =
+        schema ? catalog::may_use(*state, environment.user, *schema) : catalog::is_system_schema(name);
+    if (is_usable && std::ranges::count(path, name) == 0) path.push_back(std::move(name));
+  }
+  if (implicit && std::ranges::count(path, "pg_catalog") == 0) path.emplace(path.begin(), "pg_catalog");
+  return path;
+}
+
+std::vector<std::string> schemas_to_search(const Environment& environment, const QualifiedName& name) {
+  if (name.schema.empty())
+    return environment.path_in_view.empty() ? session_path(environment, true) : environment.path_in_view;
+  const auto schema = catalog::find(environment.catalog->schemas, name.schema);
+  if (schema && !catalog::may_use(*environment.catalog, environment.user, *schema))
+    throw catalog::denied_for_schema(name.schema);
+  return {name.schema};
+}
+
+void check_schema_exists(const Environment& environment, const QualifiedName& name) {
+  refuse_system_schema(name.schema);
+  if (!name.schema.empty() && !environment.catalog->schemas.contains(name.schema))
+    throw catalog::undefined_schema(name.schema);
+}
+
+std::optional<std::string> find_key(const Environment& environment, const QualifiedName& name) {
+  refuse_system_schema(name.schema);
+  const catalog::State& state = *environment.catalog;
+  for (const std::string& schema : schemas_to_search(environment, name)) {
+    if (!state.schemas.contains(schema)) continue;
+    if (std::string key = key_of(state, {schema, name.name}); state.has_relation(key)) return key;
+  }
+  return std::nullopt;
+}
+
+std::string existing_key(const Environment& environment, const QualifiedName& name) {
+  if (std::optional<std::string> key = find_key(environment, name)) return std::move(*key);
+  throw undefined_relation(name.text());
+}
+
+std::string new_key(const Environment& environment, const QualifiedName& name) {
+  QualifiedName whole = name;
+  if (whole.schema.empty()) {
+    const std::vector<std::string> path = session_path(environment, false);
+    if (path.empty()) throw Error(sqlstate::kUndefinedSchema, "no schema has been selected to create in");
+    whole.schema = path.front();
+  }
+  refuse_if(whole.schema == "pg_temp", "a TEMPORARY table or view");
+  check_schema_exists(environment, whole);
+  return key_of(*environment.catalog, whole);
+}
+
+bool may_create_tables(const Environment& environment, std::string_view key) {
+  const catalog::State& state = *environment.catalog;
+  return state.has_schemas() && catalog::may_create(state, environment.user, *catalog::schema_of(state, key));
+}
+
+std::string key_of_new_table(const Environment& environment, const PgQuery__RangeVar& relation) {
+  // Replicas of the previous release go by this alone.
+  if (!environment.catalog->has_schemas()) environment.require(Right::kAdmin);
+  refuse_if(std::string_view(relation.relpersistence) != "p", "a TEMPORARY or UNLOGGED table");
+  std::string key = new_key(environment, name_in(relation));
+  if (environment.catalog->has_schemas() && !may_create_tables(environment, key))
+    throw catalog::denied_for_schema(parts_of(*environment.catalog, key).schema);
+  return key;
+}
+
+}  // namespace millrace::query

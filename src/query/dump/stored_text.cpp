@@ -1,0 +1,349 @@
+#include "query/dump/stored_text.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+#include <pg_query.h>
+
+#include "catalog/model/schemas.h"
+#include "query/bind/names.h"
+#include "query/bind/stored_query.h"
+#include "query/parse/errors.h"
+
+namespace millrace::query {
+namespace {
+
+struct Span {
+  size_t begin = 0;
+  size_t end = 0;
+};
+
+// The tokens of a text that has been parsed, without its comments.
+class Tokens {
+ public:
+  explicit Tokens(const std::string& text) {
+    const PgQueryScanResult scan = pg_query_scan(text.c_str());
+    PgQuery__ScanResult* const scanned = pg_query__scan_result__unpack(
+        nullptr, scan.pbuf.len, reinterpret_cast<const uint8_t*>(scan.pbuf.data));
+    for (const PgQuery__ScanToken* token : std::span(scanned->tokens, scanned->n_tokens)) {
+      if (token->token != PG_QUERY__TOKEN__SQL_COMMENT && token->token != PG_QUERY__TOKEN__C_COMMENT)
+        tokens_.push_back(
+            {token->token, {static_cast<size_t>(token->start), static_cast<size_t>(token->end)}});
+    }
+    pg_query__scan_result__free_unpacked(scanned, nullptr);
+    pg_query_free_scan_result(scan);
+  }
+
+  // From after the AS of a CREATE to the last token.
+  Span query() const {
+    size_t place = 0;
+    while (tokens_.at(place).kind != PG_QUERY__TOKEN__AS || (place > 0 && tokens_[place - 1].kind == '.'))
+      place = end_of_item(place) + 1;
+    return {tokens_.at(place + 1).span.begin, tokens_.back().span.end};
+  }
+
+  // The name that begins here, with up to `parts` parts.
+  Span name_at(size_t location, size_t parts = SIZE_MAX) const {
+    size_t last = place_of(location);
+    while (--parts > 0 && last + 2 < tokens_.size() && tokens_[last + 1].kind == '.') last += 2;
+    return {location, tokens_[last].span.end};
+  }
+
+  Span call_at(size_t location) const {
+    size_t open = place_of(location);
+    while (tokens_.at(open).kind != '(') ++open;
+    return {location, tokens_[end_of_item(open)].span.end};
+  }
+
+ private:
+  struct Token {
+    int kind;
+    Span span;
+  };
+
+  size_t place_of(size_t location) const {
+    return std::ranges::lower_bound(tokens_, location, {},
+                                    [](const Token& token) { return token.span.begin; }) -
+           tokens_.begin();
+  }
+
+  // The same token, or the bracket that closes it.
+  size_t end_of_item(size_t place) const {
+    for (int depth = 0;; ++place) {
+      depth += int{tokens_.at(place).kind == '('} - int{tokens_[place].kind == ')'};
+      if (depth == 0) return place;
+    }
+  }
+
+  std::vector<Token> tokens_;
+};
+
+struct Mention {
+  enum class Role : uint8_t { kRows, kWindows, kDimension };
+
+  QualifiedName name;
+  Role role = Role::kRows;
+  Span span;  // Of the name.
+  Span item;  // Of that, or of the call that has it.
+  bool has_alias = false;
+};
+
+// What a mention stands for today.
+struct Meaning {
+  std::string key;
+  std::string old_schema;
+  // If a plain mention would give others: the columns that it had, each with its old name.
+  std::vector<std::pair<std::string, std::string>> columns;
+};
+
+class Text {
+ public:
+  // `names` reads those that are given as strings.
+  Text(const std::string& sql, const catalog::State& names)
+      : create_(Statement::parse(sql).at(0)), sql_(sql), tokens_(sql), names_(names) {
+    const Node& tree = create_.tree();
+    const bool is_plain = is(&tree, PG_QUERY__NODE__NODE_VIEW_STMT);
+    lists_columns_ =
+        (is_plain ? tree.view_stmt->n_aliases : tree.create_table_as_stmt->into->n_col_names) > 0;
+    walk((is_plain ? tree.view_stmt->query : tree.create_table_as_stmt->query)->base, {});
+    std::ranges::sort(mentions_, {}, [](const Mention& mention) { return mention.span.begin; });
+  }
+
+  const std::vector<Mention>& mentions() const { return mentions_; }
+  // Whether a further column of this name, in one of its relations, could change what it means.
+  bool would_notice(const std::string& column) const { return takes_all_columns_ || words_.contains(column); }
+
+  // `meanings` has one for each mention, or nothing for a relation of the system.
+  StoredText reworded(const catalog::State& state,
+                      const std::vector<std::optional<Meaning>>& meanings) const {
+    StoredText result{.lists_columns = lists_columns_};
+    std::multimap<size_t, std::pair<size_t, std::string>> edits;  // By where each begins.
+    const auto replace = [&](Span span, std::string text) {
+      edits.insert({span.begin, {span.end, std::move(text)}});
+    };
+    std::map<std::pair<std::string, std::string>, std::string> qualifiers;
+    for (size_t i = 0; i < mentions_.size(); ++i) {
+      if (!meanings[i]) continue;
+      const Mention& mention = mentions_[i];
+      const auto& [key, old_schema, columns] = *meanings[i];
+      const QualifiedName now = parts_of(state, key);
+      const bool needs_alias = !columns.empty() || now.name != mention.name.name;
+      result.is_reworded |= needs_alias || now.schema != old_schema;
+      if (!columns.empty()) replace({mention.item.begin, mention.item.begin}, selecting(mention, columns));
+      replace(mention.span, name_in_sql(state, key));
+      const std::string alias = quote_name(mention.name.name);
+      replace({mention.item.end, mention.item.end},
+              (columns.empty() ? "" : ")") + (needs_alias && !mention.has_alias ? " AS " + alias : ""));
+      qualifiers[{old_schema, mention.name.name}] = needs_alias ? alias : name_in_sql(state, key);
+    }
+    for (const auto& [span, table] : qualified_columns_) {
+      const auto found = qualifiers.find({table.schema, table.name});
+      // Before schemas, that part was not looked at.
+      if (!names_.has_schemas()) replace(span, quote_name(table.name));
+      if (names_.has_schemas() && found != qualifiers.end()) replace(span, found->second);
+    }
+    auto [copied, end] = tokens_.query();
+    for (const auto& [begin, edit] : edits) {
+      result.query += sql_.substr(copied, begin - copied) + edit.second;
+      copied = edit.first;
+    }
+    result.query += sql_.substr(copied, end - copied);
+    return result;
+  }
+
+ private:
+  static std::string selecting(const Mention& mention,
+                               const std::vector<std::pair<std::string, std::string>>& columns) {
+    std::vector<std::string> items;
+    for (const auto& [name, old] : columns) {
+      const bool is_edge = old == "window_start" || old == "window_end";
+      if (mention.role == Mention::Role::kWindows && is_edge) continue;
+      items.push_back(quote_name(name) + (name == old ? "" : " AS " + quote_name(old)));
+    }
+    if (mention.role == Mention::Role::kWindows) items.insert(items.end(), {"window_start", "window_end"});
+    return fmt::format("{}(SELECT {} FROM ", mention.role == Mention::Role::kDimension ? "LATERAL " : "",
+                       fmt::join(items, ", "));
+  }
+
+  template <class Message>
+  static const Message* as(const ProtobufCMessage& tree, const ProtobufCMessageDescriptor& kind) {
+    return tree.descriptor == &kind ? reinterpret_cast<const Message*>(&tree) : nullptr;
+  }
+
+  // `with_queries` are the names that WITH gives there.
+  void walk(const ProtobufCMessage& tree, const std::set<std::string>& with_queries) {
+    const auto note = [&](Mention mention) {
+      if (!mention.name.schema.empty() || !with_queries.contains(mention.name.name))
+        mentions_.push_back(std::move(mention));
+    };
+    if (const auto* select = as<PgQuery__SelectStmt>(tree, pg_query__select_stmt__descriptor);
+        select && select->with_clause)
+      return walk_with(*select, with_queries);
+    if (const auto* relation = as<PgQuery__RangeVar>(tree, pg_query__range_var__descriptor)) {
+      const Span span = tokens_.name_at(relation->location);
+      note({{relation->schemaname, relation->relname},
+            Mention::Role::kRows,
+            span,
+            span,
+            relation->alias != nullptr});
+    } else if (const auto* function =
+                   as<PgQuery__RangeFunction>(tree, pg_query__range_function__descriptor)) {
+      if (std::optional<Mention> mention = mention_in(*function)) note(std::move(*mention));
+    } else if (const auto* column = as<PgQuery__ColumnRef>(tree, pg_query__column_ref__descriptor)) {
+      note_column(*column);
+    } else if (const auto* join = as<PgQuery__JoinExpr>(tree, pg_query__join_expr__descriptor)) {
+      takes_all_columns_ |= join->is_natural != 0;
+    } else if (const auto* word = as<PgQuery__String>(tree, pg_query__string__descriptor)) {
+      words_.insert(word->sval);
+    }
+    for_each_child(tree, [&](const ProtobufCMessage& child) { walk(child, with_queries); });
+  }
+
+  void walk_with(const PgQuery__SelectStmt& select, std::set<std::string> with_queries) {
+    const Nodes queries = MILLRACE_LIST(*select.with_clause, ctes);
+    for (const Node* node : select.with_clause->recursive ? queries : Nodes())
+      with_queries.insert(node->common_table_expr->ctename);
+    for (const Node* node : queries) {
+      walk(node->common_table_expr->ctequery->base, with_queries);
+      with_queries.insert(node->common_table_expr->ctename);
+    }
+    for_each_child(select.base, [&](const ProtobufCMessage& child) {
+      if (&child != &select.with_clause->base) walk(child, with_queries);
+    });
+  }
+
+  void note_column(const PgQuery__ColumnRef& column) {
+    const Nodes fields = MILLRACE_LIST(column, fields);
+    takes_all_columns_ |= is(fields.back(), PG_QUERY__NODE__NODE_A_STAR);
+    if (fields.size() < 3 || relation_arguments_.contains(&column)) return;
+    const std::vector<std::string> parts = strings_of(fields.first(fields.size() - 1));
+    qualified_columns_.emplace_back(tokens_.name_at(column.location, parts.size()),
+                                    QualifiedName{parts[parts.size() - 2], parts.back()});
+  }
+
+  std::optional<Mention> mention_in(const PgQuery__RangeFunction& function) {
+    const PgQuery__FuncCall& call = *items_of(*function.functions[0]).front()->func_call;
+    const std::string name = builtin_name(MILLRACE_LIST(call, funcname));
+    if (name != "hop" && name != "tumble" && name != "as_of") return std::nullopt;
+    const Node* given = call.args[0];
+    for (const Node* arg : MILLRACE_LIST(call, args)) {
+      const std::string_view parameter =
+          is(arg, PG_QUERY__NODE__NODE_NAMED_ARG_EXPR) ? arg->named_arg_expr->name : "";
+      if (parameter == "table" || parameter == "dimension") given = arg->named_arg_expr->arg;
+    }
+    Mention mention{.role = name == "as_of" ? Mention::Role::kDimension : Mention::Role::kWindows,
+                    .item = tokens_.call_at(call.location),
+                    .has_alias = function.alias != nullptr};
+    if (is(given, PG_QUERY__NODE__NODE_COLUMN_REF)) {
+      const std::vector<std::string> parts = strings_of(MILLRACE_LIST(*given->column_ref, fields));
+      mention.name = {parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back()};
+      mention.span = tokens_.name_at(given->column_ref->location);
+      relation_arguments_.insert(given->column_ref);
+    } else {
+      refuse_if(!is(given, PG_QUERY__NODE__NODE_A_CONST),
+                "printing a view that computes the name of its table");
+      mention.name = parse_name(names_, literal_text(*given));
+      mention.span = tokens_.name_at(given->a_const->location, 1);
+    }
+    return mention;
+  }
+
+  Statement create_;
+  const std::string& sql_;
+  Tokens tokens_;
+  const catalog::State& names_;
+  bool lists_columns_ = false;
+  bool takes_all_columns_ = false;
+  std::set<std::string> words_;
+  std::vector<Mention> mentions_;
+  std::set<const PgQuery__ColumnRef*> relation_arguments_;
+  std::vector<std::pair<Span, QualifiedName>> qualified_columns_;  // Those that give a schema.
+};
+
+Schema columns_of(const catalog::State& state, const std::string& key) {
+  if (const auto table = state.stream_table(key)) return table->schema;
+  if (const auto table = catalog::find(state.reference_tables, key)) return table->columns;
+  if (const auto view = catalog::find(state.plain_views, key)) return view->columns;
+  const catalog::Views::Ptr view = state.views.find(key);
+  if (!view) return partition::aside_schema(*state.table_of_aside(key));
+  Schema columns = view->columns;
+  columns.push_back({"window_status", expr::kText});
+  return columns;
+}
+
+// `known` is the catalog as the view knew it.
+Meaning meaning_of(const catalog::State& state, const catalog::State& known, const std::string& old_key,
+                   const Text& text) {
+  const std::optional<uint32_t> id = known.id_of(old_key);
+  Meaning meaning{id ? state.name_of(*id).value()
+                     : with_suffix(state, state.name_of(known.table_of_aside(old_key)->id).value(),
+                                   catalog::kAsideSuffix),
+                  parts_of(known, old_key).schema};
+  const Schema before = columns_of(known, old_key);
+  const Schema now = columns_of(state, meaning.key);
+  // Only a reference table's columns can be renamed, and those keep their places.
+  const bool goes_by_place = state.reference_tables.contains(meaning.key);
+  bool differs = false;
+  for (size_t place = 0; place < before.size(); ++place) {
+    meaning.columns.emplace_back((goes_by_place ? now : before)[place].name, before[place].name);
+    differs |= meaning.columns.back().first != before[place].name;
+  }
+  for (const Field& column : now)
+    differs |= !find_field(before, column.name) && text.would_notice(column.name);
+  if (!differs) meaning.columns.clear();
+  return meaning;
+}
+
+}  // namespace
+
+std::string name_in_sql(const catalog::State& state, std::string_view key) {
+  const auto [schema, name] = parts_of(state, key);
+  return quote_name(schema) + "." + quote_name(name);
+}
+
+StoredText text_for_today(const catalog::State& state, const catalog::PlainView& view) {
+  const std::shared_ptr<const catalog::State> known = catalog_within(view, state);
+  const Text text(view.sql, *known);
+  std::vector<std::optional<Meaning>> meanings;
+  for (const Mention& mention : text.mentions()) {
+    std::optional<Meaning>& meaning = meanings.emplace_back();
+    for (const std::string& schema :
+         mention.name.schema.empty() ? path_within(view) : std::vector{mention.name.schema}) {
+      const std::string key = key_of(*known, {schema, mention.name.name});
+      if (!meaning && !catalog::is_system_schema(schema) && known->has_relation(key))
+        meaning = meaning_of(state, *known, key, text);
+    }
+  }
+  StoredText result = text.reworded(state, meanings);
+  std::ranges::copy_if(
+      view.search_path, std::back_inserter(result.system_path),
+      [](const std::string& schema) { return catalog::is_system_schema(schema) && schema != "pg_catalog"; });
+  return result;
+}
+
+// It keeps no names, but its plan has one table or view, and its dimensions in the order of their mention.
+StoredText text_for_today(const catalog::State& state, const catalog::ViewDef& view) {
+  const catalog::State names{.layout = view.zone.empty() ? 0 : state.layout};
+  const Text text(view.sql, names);
+  // One dimension may have been mentioned both with its schema and without.
+  std::set<std::string> spellings;
+  for (const Mention& mention : text.mentions()) {
+    if (mention.role == Mention::Role::kDimension) spellings.insert(mention.name.text());
+  }
+  std::map<std::string, size_t> places;
+  std::vector<std::optional<Meaning>> meanings;
+  for (const auto& [name, role, span, item, has_alias] : text.mentions()) {
+    uint32_t id = view.source != 0 ? view.source : view.table;
+    if (role == Mention::Role::kDimension) {
+      const std::string spelling = spellings.size() > view.dimensions.size() ? name.name : name.text();
+      const size_t place = places.try_emplace(spelling, places.size()).first->second;
+      refuse_if(place >= view.dimensions.size(),
+                "printing a view that names a dimension which it does not use");
+      id = view.dimensions[place];
+    }
+    const std::string key = state.name_of(id).value();
+    meanings.emplace_back(Meaning{key, name.schema.empty() ? parts_of(state, key).schema : name.schema});
+  }
+  return text.reworded(state, meanings);
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,92 @@
+"""`millrace schema` prints what rebuilds a cluster, also after its names have changed."""
+
+import os
+import subprocess
+from collections.abc import Callable
+from typing import Any
+
+from harness.cluster import Cluster
+
+USERS = """CREATE USER root PASSWORD 'root'; CREATE USER "Ann" PASSWORD 'a'; CREATE USER bob PASSWORD 'b';
+           CREATE ROLE team"""
+HISTORY = """
+    CREATE SCHEMA grid AUTHORIZATION team; CREATE SCHEMA "a.B"; SET search_path = grid, public;
+    SET TimeZone = 'Asia/Tokyo'; SET DateStyle = DMY;
+    CREATE TABLE r (meter int, kind varchar(3) DEFAULT 'a''b', ts timestamptz, kw numeric(9,3),
+                    "select" int NOT NULL, due timestamptz DEFAULT '02/03/2020', extra jsonb,
+                    PRIMARY KEY (meter, kind, ts)) PARTITION BY HASH (meter)
+      WITH (event_time = ts, partitions = 2, lateness = '1 minute', retention = '900 years', zone = 'Europe/Rome',
+            allowed_lateness = '400 days', frozen_before = '2001-01-01 00:00Z', feed_timeout = 'never',
+            max_ahead = '1 hour', version_column = 'select', open_column = extra);
+    CREATE TABLE wiring (meter int, since timestamptz, feeder int, PRIMARY KEY (meter, since))
+      WITH (valid_from = since, colocate_with = r);
+    CREATE TABLE "a.B".areas (feeder int, since timestamptz, area int, PRIMARY KEY (feeder, since))
+      WITH (valid_from = since);
+    CREATE TABLE sites (id int PRIMARY KEY, name text, added timestamptz DEFAULT now());
+    CREATE TABLE public.sites (id int, name text);
+    CREATE MATERIALIZED VIEW hours (starts, day, area, kw) WITH (retention = '990 years', revise_every = '3 s') AS
+      SELECT window_start, ts::date, area, sum(r.kw) FROM TUMBLE('r', ts, '1 hour')
+      JOIN AS_OF(wiring, ts) USING (meter) JOIN AS_OF("a.B".areas, ts) a ON a.feeder = grid.wiring.feeder
+      GROUP BY 1, 2, 3 -- a comment
+      ;
+    CREATE MATERIALIZED VIEW public.by_meter AS
+      SELECT window_start, meter, max(kw) AS kw FROM TUMBLE(r, ts, '1 hour') GROUP BY 1, 2;
+    CREATE MATERIALIZED VIEW a_day AS
+      SELECT window_start, sum(kw) FROM TUMBLE(by_meter, window_start, '1 day') GROUP BY 1;
+    CREATE VIEW both_sites AS WITH r AS (SELECT * FROM sites)
+      SELECT r.id, r.name, public.sites.name AS other, '02/03/2020'::timestamptz FROM r, public.sites;
+    CREATE VIEW windows AS SELECT * FROM TUMBLE(r, ts, '1 hour') JOIN AS_OF(wiring, ts) w USING (meter);
+    CREATE VIEW above AS SELECT name, (SELECT count(*) FROM r_aside), (SELECT count(*) FROM pg_am) AS methods
+      FROM both_sites;
+
+    ALTER TABLE r RENAME TO "R.2"; ALTER TABLE wiring RENAME TO r; ALTER TABLE "R.2" ADD COLUMN phase int;
+    ALTER TABLE r ADD COLUMN note text;
+    ALTER TABLE sites RENAME COLUMN name TO label; ALTER TABLE sites ADD COLUMN name text;
+    ALTER TABLE sites SET SCHEMA "a.B"; ALTER TABLE public.sites SET SCHEMA grid;
+    ALTER MATERIALIZED VIEW hours SET (restate_within = 'forever'); ALTER SCHEMA grid RENAME TO net;
+
+    COMMENT ON SCHEMA net IS 'It''s
+    wired'; COMMENT ON COLUMN net.hours.kw IS 'Load'; COMMENT ON VIEW net.above IS 'Top';
+    ALTER TABLE net.sites OWNER TO "Ann"; ALTER VIEW net.above OWNER TO bob; GRANT team TO "Ann";
+    GRANT USAGE ON SCHEMA "a.B" TO PUBLIC; GRANT CREATE ON SCHEMA public TO bob; GRANT read TO team;
+    REVOKE CREATE ON SCHEMA public FROM PUBLIC; GRANT INSERT, UPDATE ON ALL TABLES IN SCHEMA "a.B" TO bob;
+    GRANT SELECT ON by_meter TO bob; GRANT admin ON net.r TO bob"""
+ROWS = """
+    INSERT INTO net.r VALUES (1, '2019-01-01Z', 7); INSERT INTO "a.B".areas VALUES (7, '2019-01-01Z', 9);
+    INSERT INTO net."R.2" (meter, ts, kw, "select") VALUES (1, '2020-01-01 20:00Z', 5, 1);
+    INSERT INTO "a.B".sites (id, label, name) VALUES (1, 'label', 'new');
+    INSERT INTO net.sites VALUES (1, 'far')"""
+QUERIES = [f"SELECT * FROM {name}" for name in (
+    "net.hours", "by_meter", "net.a_day", "net.both_sites", "net.windows", "net.above", 'net."R.2"')] + [
+    """SELECT relfullname, relkind, reloptions, relacl, relownername, nspacl, nspownername, attname, atttypname,
+              attnotnull, attkeyposition, description
+       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
+       LEFT JOIN pg_description ON objoid = c.oid AND objsubid = attnum WHERE c.oid > 16383 ORDER BY 1, 8, 2, 9, 11"""]
+
+
+def answers(cluster: Cluster) -> list[Any]:
+    with cluster[0].connect(user="root", password="root") as root:
+        root.execute(ROWS.encode())
+        cursors = [root.execute(query.encode()) for query in QUERIES]
+        return [([column.name for column in cursor.description or []], cursor.fetchall()) for cursor in cursors]
+
+
+def test_the_script_rebuilds_the_same_cluster(make_cluster: Callable[..., Cluster]) -> None:
+    original, rebuilt = make_cluster(1), make_cluster(1)
+    for cluster in original, rebuilt:
+        cluster.form()
+        cluster[0].sql(USERS)
+        cluster.command_environment = {"MILLRACE_USER": "root", "MILLRACE_PASSWORD": "root"}
+    with original[0].connect(user="root", password="root") as root:
+        for statement in HISTORY.split(";"):
+            root.execute(statement.encode())
+    script = original.run("schema").stdout
+    subprocess.run(["psql", "-qX", "-v", "ON_ERROR_STOP=1", f"{rebuilt[0].dsn} user=root"], input=script, text=True,
+                   env=os.environ | {"PGPASSWORD": "root"}, check=True)
+    expected = answers(original)
+    assert all(rows for _, rows in expected)
+    assert answers(rebuilt) == expected
+    assert rebuilt.run("schema").stdout == script
+
+    original.command_environment = {"MILLRACE_USER": "bob", "MILLRACE_PASSWORD": "b"}
+    assert "permission denied" in original.run("schema", check=False).stderr
