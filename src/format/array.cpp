@@ -1,5 +1,7 @@
 #include "format/array.h"
 
+#include <absl/strings/match.h>
+
 #include <absl/strings/ascii.h>
 
 #include "base/error.h"
@@ -67,6 +69,11 @@ std::string print_array(std::span<const ArrayElement> elements) {
     if (literal.size() > 1) literal += ',';
     if (!element) {
       literal += "NULL";
+      continue;
+    }
+    if (!element->empty() && element->find_first_of("{},\"\\ \t\n\r\v\f") == std::string::npos &&
+        !absl::EqualsIgnoreCase(*element, "null")) {
+      literal += *element;
       continue;
     }
     literal += '"';

@@ -87,7 +87,7 @@ def staff(cluster: Cluster) -> Staff:
     made = Staff(cluster)
     made.run('CREATE SCHEMA "Grid" AUTHORIZATION ann; ALTER ROLE ann SET search_path = "Grid", public')
     made.run(f"""{stream_table("readings")}; {dimension("wiring", ", colocate_with = 'readings'")};
-                 CREATE MATERIALIZED VIEW total WITH (retention = '1000 years') AS {windows()};
+                 CREATE MATERIALIZED VIEW total WITH (retention = '900 years') AS {windows()};
                  INSERT INTO readings VALUES (1, '2020-01-01 00:00Z', 5);
                  COMMENT ON COLUMN readings.kw IS 'Load'""", "ann")
     return made
@@ -173,7 +173,7 @@ def test_a_backup_restores_schemas_with_their_rights(staff: Staff, make_cluster:
     staff.run("CREATE VIEW latest AS SELECT max(kw) FROM readings", "ann")
     log_in(staff, "root")
     staff.cluster.run("backup", tmp_path)
-    other = make_cluster(1)
+    other = make_cluster()
     other.form()
     other.run("restore", tmp_path, "--table", "Grid.readings", "--as", "copy")
     assert other[0].sql("SELECT kw FROM public.copy") == [(5,)]

@@ -13,15 +13,16 @@ HISTORY = """
     CREATE SCHEMA grid AUTHORIZATION team; CREATE SCHEMA "a.B"; SET search_path = grid, public;
     SET TimeZone = 'Asia/Tokyo'; SET DateStyle = DMY;
     CREATE TABLE r (meter int, kind varchar(3) DEFAULT 'a''b', ts timestamptz, kw numeric(9,3),
-                    "select" int NOT NULL, due timestamptz DEFAULT '02/03/2020', extra jsonb,
+                    "select" int NOT NULL, due timestamptz DEFAULT '02/03/2020',
                     PRIMARY KEY (meter, kind, ts)) PARTITION BY HASH (meter)
       WITH (event_time = ts, partitions = 2, lateness = '1 minute', retention = '900 years', zone = 'Europe/Rome',
             allowed_lateness = '400 days', frozen_before = '2001-01-01 00:00Z', feed_timeout = 'never',
-            max_ahead = '1 hour', version_column = 'select', open_column = extra);
+            max_ahead = '1 hour', version_column = 'select');
     CREATE TABLE wiring (meter int, since timestamptz, feeder int, PRIMARY KEY (meter, since))
       WITH (valid_from = since, colocate_with = r);
-    CREATE TABLE "a.B".areas (feeder int, since timestamptz, area int, PRIMARY KEY (feeder, since))
-      WITH (valid_from = since);
+    CREATE TABLE "a.B".areas (feeder int, since timestamptz, area int, extra jsonb,
+                              PRIMARY KEY (feeder, since))
+      WITH (valid_from = since, open_column = extra);
     CREATE TABLE sites (id int PRIMARY KEY, name text, added timestamptz DEFAULT now());
     CREATE TABLE public.sites (id int, name text);
     CREATE MATERIALIZED VIEW hours (starts, day, area, kw) WITH (retention = '990 years', revise_every = '3 s') AS
@@ -72,7 +73,7 @@ def answers(cluster: Cluster) -> list[Any]:
 
 
 def test_the_script_rebuilds_the_same_cluster(make_cluster: Callable[..., Cluster]) -> None:
-    original, rebuilt = make_cluster(1), make_cluster(1)
+    original, rebuilt = make_cluster(), make_cluster()
     for cluster in original, rebuilt:
         cluster.form()
         cluster[0].sql(USERS)

@@ -16,15 +16,17 @@ def post(cluster: Cluster, table: str, kw: int) -> int:
 
 
 def test_a_dotted_name_stays_with_its_table(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    cluster = previous_release(make_cluster(1))
+    cluster = previous_release(make_cluster())
     node = cluster[0]
     by_string = windows(table="'a.b'", value="sum(kw * extract(hour FROM ts))::int")
     node.sql(f"""{stream_table('"a.b"')}; SET TimeZone = 'Asia/Tokyo';
-                 CREATE MATERIALIZED VIEW "a.v" WITH (retention = '1000 years') AS {by_string};
+                 CREATE MATERIALIZED VIEW "a.v" WITH (retention = '900 years') AS {by_string};
                  CREATE VIEW plain AS {by_string}; CREATE VIEW loose AS SELECT nonsense."a.b".kw FROM "a.b" """)
     assert post(cluster, "a.b", 1) == 200
     cluster.run("backup", tmp_path)
-    cluster.program = node.program = PROGRAM
+    cluster.program = PROGRAM
+    for each in cluster.nodes:
+        each.program = PROGRAM
     cluster.restart()
     with node.connect() as connection:
         for statement in ["CREATE SCHEMA a", "ALTER SCHEMA public RENAME TO a", "DROP SCHEMA public CASCADE",
@@ -44,7 +46,7 @@ def test_a_dotted_name_stays_with_its_table(make_cluster: Callable[..., Cluster]
                      (SELECT value FROM later), (SELECT sum(kw) FROM a.b), (SELECT count(*) FROM "a.b_aside")"""
     assert node.sql(sums) == [(9 * 15, 9 * 15, 15, 15, 100, 0)]
 
-    other = make_cluster(1)
+    other = make_cluster()
     other.form()
     other[0].sql(cluster.run("schema").stdout)
     assert post(other, '"a.b"', 1) == 200

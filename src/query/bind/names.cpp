@@ -33,7 +33,8 @@ std::vector<std::string> session_path(const Environment& environment, bool impli
   const std::shared_ptr<const catalog::State> state = environment.whole_catalog();
   std::vector<std::string> path;
   for (std::string& name : environment.settings.listed_schemas()) {
-    if (name == "$user") name = environment.user;
+    // Clients often call themselves millrace, and mean no schema by that.
+    if (name == "$user" && !catalog::is_system_schema(environment.user)) name = environment.user;
     const auto schema = catalog::find(state->schemas, name);
     const bool is_usable =
         schema ? catalog::may_use(*state, environment.user, *schema) : catalog::is_system_schema(name);
