@@ -90,7 +90,7 @@ struct Mention {
 // What a mention stands for today.
 struct Meaning {
   std::string key;
-  std::string old_schema;
+  std::string old_schema;  // Empty if it is not known.
   // If a plain mention would give others: the columns that it had, each with its old name.
   std::vector<std::pair<std::string, std::string>> columns;
 };
@@ -136,7 +136,8 @@ class Text {
       qualifiers[{old_schema, mention.name.name}] = needs_alias ? alias : name_in_sql(state, key);
     }
     for (const auto& [span, table] : qualified_columns_) {
-      const auto found = qualifiers.find({table.schema, table.name});
+      auto found = qualifiers.find({table.schema, table.name});
+      if (found == qualifiers.end()) found = qualifiers.find({"", table.name});
       // Before schemas, that part was not looked at.
       if (!names_.has_schemas()) replace(span, quote_name(table.name));
       if (names_.has_schemas() && found != qualifiers.end()) replace(span, found->second);
@@ -341,7 +342,7 @@ StoredText text_for_today(const catalog::State& state, const catalog::ViewDef& v
       id = view.dimensions[place];
     }
     const std::string key = state.name_of(id).value();
-    meanings.emplace_back(Meaning{key, name.schema.empty() ? parts_of(state, key).schema : name.schema});
+    meanings.emplace_back(Meaning{key, name.schema});
   }
   return text.reworded(state, meanings);
 }
