@@ -219,6 +219,7 @@ class TableRestorer {
       rollup.is_restored = co_await loader_.has_saved_windows(original, kept);
     }
     TableDef saved_in = window::define_saved_windows(*table_.def, view, rollup, view.id);
+    saved_in.name = original.name;
     saved_in.options.retention_in_doubt = original.options.retention_in_doubt;
     co_await table.create(std::move(saved_in), original.partitions.size());
     const TimeRange lost =

@@ -351,17 +351,19 @@ class Writer {
     grant(user.own(kEveryRelation) & ~sparing, "");
     for (const auto& [key, table] : state_.reference_tables)
       grant(sparing, " ON " + name_in_sql(state_, key));
-    for (const auto& [id, all] : user.rights) {
-      if (const auto schema = catalog::find(state_.schemas, id)) {
-        grant(user.own(id) & ~catalog::kOwnsSchema, " ON SCHEMA " + quote_name(schema->name), true);
-      } else if (const auto key = state_.name_of(id); key && !left_out_.contains(id)) {
-        uint8_t rights = user.own(id);
-        if (user.owns(id)) rights &= ~(bit(Right::kOwn) | rights_of_owner(state_, *key));
-        if (rights != 0 && is_held_back_by_authors(user, id)) {
-          note(fmt::format("The grant on {} to {} is left out, since it gives nothing.", *key, user.name));
-        } else {
-          grant(rights, " ON " + name_in_sql(state_, *key));
-        }
+    std::map<std::string, uint32_t> relations;  // In an order that does not depend on their ids.
+    for (const uint32_t id : std::views::keys(user.rights)) {
+      if (const auto key = state_.name_of(id); key && !left_out_.contains(id)) relations[*key] = id;
+    }
+    for (const auto& [schema, def] : state_.schemas)
+      grant(user.own(def->id) & ~catalog::kOwnsSchema, " ON SCHEMA " + quote_name(schema), true);
+    for (const auto& [key, id] : relations) {
+      uint8_t rights = user.own(id);
+      if (user.owns(id)) rights &= ~(bit(Right::kOwn) | rights_of_owner(state_, key));
+      if (rights != 0 && is_held_back_by_authors(user, id)) {
+        note(fmt::format("The grant on {} to {} is left out, since it gives nothing.", key, user.name));
+      } else {
+        grant(rights, " ON " + name_in_sql(state_, key));
       }
     }
     if (user.creates_views && (user.own(SchemaDef::kFirstPublicId) & SchemaDef::kCreate) == 0 &&
