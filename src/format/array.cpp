@@ -1,8 +1,7 @@
 #include "format/array.h"
 
-#include <absl/strings/match.h>
-
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include "base/error.h"
 
@@ -71,8 +70,8 @@ std::string print_array(std::span<const ArrayElement> elements) {
       literal += "NULL";
       continue;
     }
-    if (!element->empty() && element->find_first_of("{},\"\\ \t\n\r\v\f") == std::string::npos &&
-        !absl::EqualsIgnoreCase(*element, "null")) {
+    if (!element->empty() && !absl::EqualsIgnoreCase({element->data(), element->size()}, "null") &&
+        element->find_first_of("{},\"\\ \t\n\r\v\f") == std::string::npos) {
       literal += *element;
       continue;
     }
