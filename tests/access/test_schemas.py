@@ -62,11 +62,19 @@ SCRIPT = """
     root: GRANT CREATE ON SCHEMA public TO ann; ALTER SCHEMA lab OWNER TO bob
     ann: CREATE TABLE t (n int)
     ann: SELECT * FROM lab.t
-    bob: DROP SCHEMA lab CASCADE
+    root: SELECT description FROM pg_description JOIN pg_class c ON c.oid = objoid WHERE relname = 'v'
+    root: SELECT description FROM pg_description JOIN pg_namespace n ON n.oid = objoid WHERE nspname = 'lab'
+    root: SELECT table_name FROM information_schema.tables WHERE table_schema = 'lab' ORDER BY 1
+    root: CREATE TABLE lab.pg_am AS SELECT 'mine' AS amname; SET search_path = lab
+    root: SELECT count(*) FROM pg_am WHERE amname = 'mine'; SET search_path = lab, pg_catalog
+    root: SELECT count(*) FROM pg_am WHERE amname = 'mine'; SET search_path = information_schema
+    root: SELECT count(*) FROM schemata WHERE schema_name = 'lab'; CREATE SCHEMA IF NOT EXISTS lab
+    root: DROP TABLE IF EXISTS nowhere.t; ALTER TABLE IF EXISTS missing SET SCHEMA lab
+    bob: DROP SCHEMA IF EXISTS nowhere, lab CASCADE
 """
 
 
-def test_rights_are_postgresqls(cluster: Cluster) -> None:
+def test_rights_and_the_catalog_are_postgresqls(cluster: Cluster) -> None:
     Staff(cluster)
     with running_postgres() as server, ExitStack() as stack:
         with psycopg.connect(server, autocommit=True) as oracle:
@@ -108,7 +116,7 @@ def log_in(staff: Staff, user: str) -> None:
 
 def test_every_way_in_takes_the_schema_and_needs_usage(staff: Staff, tmp_path: Path) -> None:
     (tmp_path / "more.ndjson").write_text(record(100))
-    feed = ("feed", "Grid.readings", tmp_path / "more.ndjson")
+    feed = ("feed", "Grid.readings", str(tmp_path / "more.ndjson"))
     staff.run("GRANT ALL ON readings, total TO bob", "ann")
     log_in(staff, "bob")
     assert post(staff, "Grid.readings", 20, "bob") == 403
@@ -118,8 +126,8 @@ def test_every_way_in_takes_the_schema_and_needs_usage(staff: Staff, tmp_path: P
     assert staff.refusal("CALL open_feed('Grid.readings', 'f')", "bob") == "42501"
 
     staff.run('GRANT USAGE ON SCHEMA "Grid" TO bob', "ann")
-    assert [post(staff, name, 20, "bob") for name in ("%22Grid%22.readings", "grid.readings", "readings")] == [
-        200, 404, 403]
+    names = "%22Grid%22.readings", "grid.readings", "readings"
+    assert [post(staff, name, 20, "bob") for name in names] == [200, 404, 403]
     staff.cluster.run(*feed)
     staff.run("""CALL erase('readings', '{"meter": 1}')""", "ann")
     staff.run("CALL seal('Grid.readings', '2020-01-02 00:00Z')")
@@ -140,7 +148,8 @@ def test_every_way_in_takes_the_schema_and_needs_usage(staff: Staff, tmp_path: P
     staff.run('DROP SCHEMA "Grid" CASCADE', "ann")
     assert {("CREATE TABLE", "Grid.readings", ""), ("ERASE", "Grid.readings", ""),
             ("COMMENT", "Grid.readings", "on column kw"), ("DROP SCHEMA", "Grid", "cascade"),
-            ("DROP TABLE", "Grid.readings", "by cascade"), ("DROP MATERIALIZED VIEW", "Grid.total", "by cascade"),
+            ("DROP TABLE", "Grid.readings", "by cascade"),
+            ("DROP MATERIALIZED VIEW", "Grid.total", "by cascade"),
             } <= set(staff.audited("action, object, coalesce(detail, '')", "user_name = 'ann'"))
 
 

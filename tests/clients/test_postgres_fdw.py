@@ -50,7 +50,7 @@ def test_repeatable_read_allows_one_read_and_no_write(shared_cluster: Cluster) -
             connection.execute("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ")
 
 
-def test_a_search_path_of_pg_catalog_alone_needs_whole_names_and_only_reads(shared_cluster: Cluster) -> None:
+def test_a_search_path_of_pg_catalog_alone_needs_whole_names(shared_cluster: Cluster) -> None:
     table = Meters(shared_cluster[0], view=False).table
     with shared_cluster[0].connect() as connection:
         connection.execute(f"CREATE VIEW counted AS SELECT count(*) FROM {table}")
@@ -59,5 +59,5 @@ def test_a_search_path_of_pg_catalog_alone_needs_whole_names_and_only_reads(shar
             (0, "pg_catalog")]
         with pytest.raises(psycopg.errors.UndefinedTable):
             connection.execute(f"SELECT * FROM {table}")
-        with pytest.raises(psycopg.errors.FeatureNotSupported, match="search_path"):
+        with pytest.raises(psycopg.errors.UndefinedTable):
             connection.execute("DROP VIEW counted")

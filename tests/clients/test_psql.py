@@ -103,3 +103,13 @@ def test_a_script_may_hold_its_data(meters: Meters) -> None:
     shown = psql(meters.node, f"COPY {meters.table} (ts, meter) FROM stdin;", f"{at(0)}\t7", "\\.",
                  f"SELECT meter, kw IS NULL FROM {meters.table};")
     assert "7|t" in shown
+
+
+def test_schemas_and_comments_are_shown(cluster: Cluster) -> None:
+    cluster[0].sql("""CREATE SCHEMA grid; CREATE TABLE grid.t (near int); CREATE TABLE t (far int);
+                      COMMENT ON SCHEMA grid IS 'Wires'; COMMENT ON TABLE grid.t IS 'Small';
+                      COMMENT ON COLUMN grid.t.near IS 'Close by'; GRANT USAGE ON SCHEMA grid TO PUBLIC""")
+    assert "grid|millrace|=U/millrace|Wires" in psql(cluster[0], r"\dn+")
+    assert "Small" in psql(cluster[0], r"\dt+ grid.*") and "grid" not in psql(cluster[0], r"\dt")
+    shown = psql(cluster[0], "SET search_path = grid, public;", r"\d+ t")
+    assert "Close by" in shown and "far" not in shown

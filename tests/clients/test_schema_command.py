@@ -15,9 +15,9 @@ HISTORY = """
     CREATE TABLE r (meter int, kind varchar(3) DEFAULT 'a''b', ts timestamptz, kw numeric(9,3),
                     "select" int NOT NULL, due timestamptz DEFAULT '02/03/2020',
                     PRIMARY KEY (meter, kind, ts)) PARTITION BY HASH (meter)
-      WITH (event_time = ts, partitions = 2, lateness = '1 minute', retention = '900 years', zone = 'Europe/Rome',
+      WITH (event_time = ts, partitions = 2, lateness = '1 minute', retention = '900 years',
             allowed_lateness = '400 days', frozen_before = '2001-01-01 00:00Z', feed_timeout = 'never',
-            max_ahead = '1 hour', version_column = 'select');
+            max_ahead = '1 hour', version_column = 'select', zone = 'Europe/Rome');
     CREATE TABLE wiring (meter int, since timestamptz, feeder int, PRIMARY KEY (meter, since))
       WITH (valid_from = since, colocate_with = r);
     CREATE TABLE "a.B".areas (feeder int, since timestamptz, area int, extra jsonb,
@@ -25,7 +25,8 @@ HISTORY = """
       WITH (valid_from = since, open_column = extra);
     CREATE TABLE sites (id int PRIMARY KEY, name text, added timestamptz DEFAULT now());
     CREATE TABLE public.sites (id int, name text);
-    CREATE MATERIALIZED VIEW hours (starts, day, area, kw) WITH (retention = '990 years', revise_every = '3 s') AS
+    CREATE MATERIALIZED VIEW hours (starts, day, area, kw)
+      WITH (retention = '990 years', revise_every = '3 s') AS
       SELECT window_start, ts::date, area, sum(r.kw) FROM TUMBLE('r', ts, '1 hour')
       JOIN AS_OF(wiring, ts) USING (meter) JOIN AS_OF("a.B".areas, ts) a ON a.feeder = grid.wiring.feeder
       GROUP BY 1, 2, 3 -- a comment
@@ -59,17 +60,18 @@ ROWS = """
     INSERT INTO net.sites VALUES (1, 'far')"""
 QUERIES = [f"SELECT * FROM {name}" for name in (
     "net.hours", "by_meter", "net.a_day", "net.both_sites", "net.windows", "net.above", 'net."R.2"')] + [
-    """SELECT relfullname, relkind, reloptions, relacl, relownername, nspacl, nspownername, attname, atttypname,
-              attnotnull, attkeyposition, description
+    """SELECT relfullname, relkind, reloptions, relacl, relownername, nspacl, nspownername, attname,
+              atttypname, attnotnull, attkeyposition, description
        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
-       LEFT JOIN pg_description ON objoid = c.oid AND objsubid = attnum WHERE c.oid > 16383 ORDER BY 1, 8, 2, 9, 11"""]
+       LEFT JOIN pg_description ON objoid = c.oid AND objsubid = attnum
+       WHERE c.oid > 16383 ORDER BY 1, 8, 2, 9, 11"""]
 
 
 def answers(cluster: Cluster) -> list[Any]:
     with cluster[0].connect(user="root", password="root") as root:
         root.execute(ROWS.encode())
         cursors = [root.execute(query.encode()) for query in QUERIES]
-        return [([column.name for column in cursor.description or []], cursor.fetchall()) for cursor in cursors]
+        return [([column.name for column in each.description or []], each.fetchall()) for each in cursors]
 
 
 def test_the_script_rebuilds_the_same_cluster(make_cluster: Callable[..., Cluster]) -> None:
@@ -82,8 +84,8 @@ def test_the_script_rebuilds_the_same_cluster(make_cluster: Callable[..., Cluste
         for statement in HISTORY.split(";"):
             root.execute(statement.encode())
     script = original.run("schema").stdout
-    subprocess.run(["psql", "-qX", "-v", "ON_ERROR_STOP=1", f"{rebuilt[0].dsn} user=root"], input=script, text=True,
-                   env=os.environ | {"PGPASSWORD": "root"}, check=True)
+    subprocess.run(["psql", "-qX", "-v", "ON_ERROR_STOP=1", f"{rebuilt[0].dsn} user=root"], input=script,
+                   text=True, env=os.environ | {"PGPASSWORD": "root"}, check=True)
     expected = answers(original)
     assert all(rows for _, rows in expected)
     assert answers(rebuilt) == expected

@@ -11,8 +11,8 @@ from harness.staff import stream_table, windows
 
 
 def post(cluster: Cluster, table: str, kw: int) -> int:
-    return cluster[0].http(f"/v1/tables/{quote(table)}/records", f"meter,ts,kw\n{kw},2020-01-01T00:00Z,{kw}\n",
-                           {"Content-Type": "text/csv"}).status
+    body = f"meter,ts,kw\n{kw},2020-01-01T00:00Z,{kw}\n"
+    return cluster[0].http(f"/v1/tables/{quote(table)}/records", body, {"Content-Type": "text/csv"}).status
 
 
 def test_a_dotted_name_stays_with_its_table(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
@@ -21,7 +21,8 @@ def test_a_dotted_name_stays_with_its_table(make_cluster: Callable[..., Cluster]
     by_string = windows(table="'a.b'", value="sum(kw * extract(hour FROM ts))::int")
     node.sql(f"""{stream_table('"a.b"')}; SET TimeZone = 'Asia/Tokyo';
                  CREATE MATERIALIZED VIEW "a.v" WITH (retention = '900 years') AS {by_string};
-                 CREATE VIEW plain AS {by_string}; CREATE VIEW loose AS SELECT nonsense."a.b".kw FROM "a.b" """)
+                 CREATE VIEW plain AS {by_string};
+                 CREATE VIEW loose AS SELECT nonsense."a.b".kw FROM "a.b" """)
     assert post(cluster, "a.b", 1) == 200
     cluster.run("backup", tmp_path)
     cluster.program = PROGRAM
@@ -41,9 +42,11 @@ def test_a_dotted_name_stays_with_its_table(make_cluster: Callable[..., Cluster]
     cluster.run("upgrade", "--finalize", "--yes")
     assert post(cluster, "a.b", 4) == 200
     node.sql(f"CREATE VIEW later AS {windows(table=repr('a.b'))}; CREATE SCHEMA a; {stream_table('a.b')}")
-    assert [post(cluster, name, kw) for name, kw in [("a.b", 1000), ('"a.b"', 8), ('"a".b', 100)]] == [400, 200, 200]
+    sent = {"a.b": 1000, '"a.b"': 8, '"a".b': 100}
+    assert [post(cluster, name, kw) for name, kw in sent.items()] == [400, 200, 200]
     sums = """SELECT (SELECT value FROM "a.v"), (SELECT value FROM plain), (SELECT sum(kw) FROM loose),
-                     (SELECT value FROM later), (SELECT sum(kw) FROM a.b), (SELECT count(*) FROM "a.b_aside")"""
+                     (SELECT value FROM later), (SELECT sum(kw) FROM a.b),
+                     (SELECT count(*) FROM "a.b_aside")"""
     assert node.sql(sums) == [(9 * 15, 9 * 15, 15, 15, 100, 0)]
 
     other = make_cluster()

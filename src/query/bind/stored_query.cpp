@@ -162,9 +162,9 @@ PlainView define_plain_view(Binder& binder, const Statement& create) {
   for (const auto& [id, name] : environment.relations_used) {
     // Once stored, it would take the bare name for this source.
     const QualifiedName parts = parts_of(*environment.catalog, name);
-    refuse_if(
-        environment.bare_system_names.contains(parts.name),
-        fmt::format("a view of {} that names the system's {} without its schema", parts.text(), parts.name));
+    refuse_if(environment.bare_system_names.contains(parts.name),
+              fmt::format("a view of {} that names pg_catalog.{}, or its like, without its schema",
+                          parts.text(), parts.name));
     view.sources.push_back({id, name, width_of(*environment.catalog, id)});
     if (const auto table = catalog::find(environment.catalog->reference_tables, id))
       std::ranges::transform(table->columns, std::back_inserter(view.sources.back().column_names),

@@ -81,12 +81,6 @@ SET TIME ZONE 'PST8PDT,M3.2.0,M11.1.0';
 > ERROR 0A000: a POSIX time zone with summer time, as in "pst8pdt,m3.2.0,m11.1.0", is not supported: name a place instead
 
 -- Settings that would change answers.
-SET search_path = '';
-> ERROR 0A000: a search_path without public, or with millrace or information_schema, is not supported
-SET search_path = millrace, public;
-> ERROR 0A000: a search_path without public, or with millrace or information_schema, is not supported
-SET search_path = "$user", nowhere, public;
-> SET
 SET extra_float_digits = 0;
 > ERROR 0A000: extra_float_digits below 1 is not supported
 SET extra_float_digits = 3;
