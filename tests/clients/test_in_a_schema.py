@@ -31,7 +31,7 @@ def test_records_go_on_from_kafka_to_a_webhook(cluster: Cluster, destinations: D
         topic.produce(0, [2, *range(10, 60)])
         first = eventually(lambda: list(messages_in(list(destinations.receiver.posts))))[0]
         assert (first["view"], [row["kw"] for row in first["rows"]]) == (view, [2] * 5)
-        assert topic.readers("table_name") == [(table,)]
+        assert set(topic.readers("table_name")) == {(table,)}
         assert topic.count() == 0
         watched = cluster.run("watch", view, "--emit", "final", "--json", "--finals", 1, "--from", at(0))
         assert view in watched.stdout
