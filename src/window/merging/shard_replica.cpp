@@ -11,7 +11,7 @@ namespace {
 
 // The layout also changes without the catalog, when another merger plans it.
 constexpr Duration kLayoutAskedEvery = 5s;
-// Leaders keep sealed panes for much longer than this, so a follower that takes over reads no record again.
+// Change logs reach back much further than this, so a follower that takes over needs only a slice and deltas.
 constexpr Duration kCopyEvery = 2s;
 constexpr size_t kCopyBytesMax = size_t{16} << 20;
 // Event time may run far faster than the clock.
@@ -359,7 +359,7 @@ Task<Duration> ShardReplica::save_if_due() {
   if (pause == Duration()) co_return pause;
   std::vector<SealedPanes> sets;
   for (const auto& [id, set] : sets_) {
-    if (PaneFiles::suits(set->sealed_set)) sets.push_back(set->sealed_set);
+    if (PaneFiles::suits(set->sealed_set)) sets.push_back(set->sealed_set.without_open());
   }
   for (const SealedPanes& set : sets)
     files_purged_ = std::min(files_purged_, set.panes().empty() ? UINT32_MAX : set.reach().purged);

@@ -1,0 +1,119 @@
+#include "window/source/scan_queue.h"
+
+#include "base/handle.h"
+#include "window/source/protocol.h"
+
+namespace millrace::window {
+namespace {
+
+using Order = ScanQueue::Order;
+using Urgency = ScanQueue::Urgency;
+using partition::Snapshot;
+
+constexpr size_t kHistoryScansMax = 2;
+constexpr size_t kHistoryScansApartMax = 8;
+constexpr size_t kHistoryWaitingMax = 256;
+// Mergers start their rounds together, so this brings the pulls for different sets into one scan.
+constexpr Duration kGatherFor = 2ms;
+// Others should not wait for a set whose scans give more.
+constexpr size_t kLargeCells = 500'000;
+
+bool are_same(std::span<const Snapshot> some, std::span<const Snapshot> others) {
+  return std::ranges::equal(some, others, [](const Snapshot& one, const Snapshot& other) {
+    return one.partition == other.partition && cut_of(one) == cut_of(other) &&
+           one.last_loss == other.last_loss && one.dimensions == other.dimensions;
+  });
+}
+
+// Readers' pulls have been joined before they come here, and a backlog is pulled for all its sets at once.
+bool is_shareable(const Order& order) {
+  return !order.is_apart && order.urgency != Urgency::kHistory &&
+         std::ranges::none_of(
+             order.passes, [](const auto& pass) { return pass->compiled_set->recent_cells > kLargeCells; });
+}
+
+Priority priority_of(Urgency urgency) {
+  return urgency == Urgency::kHistory     ? Priority::kScan
+         : urgency == Urgency::kRevisions ? Priority::kRevision
+                                          : Priority::kPane;
+}
+
+std::shared_ptr<void> count_in(size_t& count) {
+  ++count;
+  return on_release([&count] { --count; });
+}
+
+}  // namespace
+
+ScanQueue::ScanQueue(const Context& context)
+    : context_(context),
+      growth_(context),
+      history_(context.runtime, kHistoryScansMax),
+      history_apart_(context.runtime, kHistoryScansApartMax) {}
+
+// Null if it fits no batch.
+std::shared_ptr<ScanQueue::Batch> ScanQueue::join(const Order& order) {
+  for (const std::weak_ptr<Batch>& open : open_) {
+    std::shared_ptr<Batch> batch = open.lock();
+    Order& all = batch->order;
+    if (all.table != order.table || all.urgency != order.urgency || !are_same(all.views, order.views))
+      continue;
+    all.passes.insert(all.passes.end(), order.passes.begin(), order.passes.end());
+    return batch;
+  }
+  return nullptr;
+}
+
+Task<> ScanQueue::read(Order order) {
+  if (order.passes.empty()) co_return;
+  const std::vector<std::shared_ptr<Pass>> own = order.passes;
+  std::erase_if(open_, std::mem_fn(&std::weak_ptr<Batch>::expired));
+  const bool shares = is_shareable(order);
+  std::shared_ptr<Batch> batch = shares ? join(order) : nullptr;
+  if (!batch) {
+    if (order.urgency == Urgency::kHistory &&
+        (order.is_apart ? history_apart_ : history_).waiting() >= kHistoryWaitingMax)
+      throw Error(sqlstate::kBusy, "too many scans are waiting");
+    batch = std::make_shared<Batch>(std::move(order), Signal(context_.runtime));
+    if (shares) open_.push_back(batch);
+    batch->task.spawn(run(*batch));
+  }
+  const auto leave = on_release([&] {
+    for (const auto& pass : own) pass->is_too_much |= !batch->outcome;
+  });
+  while (!batch->outcome) co_await batch->ended.wait();
+  or_throw(*batch->outcome);
+}
+
+Task<> ScanQueue::run(Batch& batch) {
+  const Order& order = batch.order;
+  const auto is_this = [&](const std::weak_ptr<Batch>& open) { return open.lock().get() == &batch; };
+  Turns::Turn turn;
+  if (order.urgency == Urgency::kHistory) {
+    turn = co_await (order.is_apart ? history_apart_ : history_).take();
+  } else if (std::ranges::any_of(open_, is_this)) {
+    co_await sleep(context_.runtime, kGatherFor);
+  }
+  std::erase_if(open_, is_this);
+
+  // Slow sets share the workers.
+  const std::shared_ptr<void> counted = order.is_apart                      ? count_in(running_apart_)
+                                        : order.urgency == Urgency::kFinals ? count_in(finals_running_)
+                                                                            : nullptr;
+  const size_t workers = context_.runtime.worker_count() / (order.is_apart ? running_apart_ : 1);
+  Pace pace{priority_of(order.urgency), std::max<size_t>(workers, 1), order.is_apart, growth_};
+  if (order.urgency == Urgency::kBases) pace.gives_way = [this] { return finals_running_ > 0; };
+  std::vector<Pass*> passes;
+  for (const auto& pass : order.passes) {
+    if (!pass->is_too_much) passes.push_back(pass.get());
+  }
+  try {
+    co_await run_passes(context_, order.table, std::move(passes), order.views, std::move(pace));
+    batch.outcome.emplace();
+  } catch (const Error& error) {
+    batch.outcome = std::unexpected(for_caller(error));
+  }
+  batch.ended.notify();
+}
+
+}  // namespace millrace::window
