@@ -40,6 +40,8 @@ The first run on 80 machines scanned each record 1.0 to 1.3 times for 30 s, and 
 
 Now probes are empty, tails wait for slices, and a busy table's revision asks no leader. We found the first two causes by reading the code beside the logs, and have not measured their shares. `SlowMachine` simulates one slow machine, but its few shards hardly drift, and it scanned much the same before.
 
+The second run lasted two minutes, and showed two more. When a slow leader missed a probe, every set asked for a tail without it, which took 42 to 68 cores for good. And leaders had forgotten the slices that a shard's new merger asked for again.
+
 ## What it costs
 
 | table | scans of each record, in `slowdown_test.cpp` |

@@ -141,7 +141,7 @@ Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
   progress.started_at = moment.now;
   // So a successor adds no tails to the leaders' work before its first slice tells how busy they are.
   if (const TimeRange range = sealed.state.range; moment.read_mark != kBeginningOfTime && !is_empty(range))
-    note_records(sealed.panes, range);
+    note_records(progress, sealed.panes, range);
   return start(progress, std::move(sealed), marks.seal());
 }
 
@@ -242,8 +242,10 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
   unavailable_since_ = moment.clock.unavailable.empty()
                            ? std::nullopt
                            : std::optional(unavailable_since_.value_or(moment.now));
+  is_busy_ = false;
   for (auto& [id, progress] : sets_) {
     if (progress.phase == Phase::kRestoring) continue;
+    is_busy_ |= progress.is_busy && progress.phase != Phase::kSuspended;
     follow_pause(progress, moment.now);
     if (progress.phase != Phase::kPaused && !progress.is_sealing())
       keep_up_with_clock(progress, moment, effects);
@@ -441,9 +443,11 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
       if (moment.now - round.started >= kLongRefresh || !missing_.empty())
         progress.refreshes.absorb(round.id);
     } else if (progress.updating.end(round.id)) {
+      if (asked.range.end - asked.range.begin >= kReadStep && asked.held.stale.empty())
+        note_records(progress, found->panes, asked.range);
       edit = absorb_seal(progress, round, asked, *found, *pulled, moment);
     } else if (progress.reading.end(round.id)) {
-      note_records(found->panes, asked.open->slice);
+      note_records(progress, found->panes, asked.open->slice);
       edit = absorb_slice(progress, round, asked.open->slice, *found, *pulled, moment);
     }
     if (edit) edits.push_back(std::move(*edit));

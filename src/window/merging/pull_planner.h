@@ -266,6 +266,7 @@ class PullPlanner {
     Instant paused_until;
     bool is_unprivileged = false;  // As in PanesWanted.
     bool is_large = false;
+    bool is_busy = false;  // The last time that it read had many records.
     bool is_slow = false;
     Lanes own_lanes;  // If it is.
     Demand demand;
@@ -348,7 +349,7 @@ class PullPlanner {
 
   // These are in pull_planner_open.cpp.
   void start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
-  void note_records(std::span<const PackedPane> panes, TimeRange time);
+  void note_records(Progress& progress, std::span<const PackedPane> panes, TimeRange time);
   bool expects_busy_slice(const Progress& progress, const Moment& moment) const;
   std::optional<Edit> absorb_slice(Progress& progress, const Round& round, TimeRange slice, PanesFound& found,
                                    const Pulled& pulled, const Moment& moment) const;
@@ -362,7 +363,6 @@ class PullPlanner {
 
   void note_whole_tail(Progress& progress, const Round& round, uint64_t records, const Moment& moment);
   Timestamp read_mark(const Moment& moment) const { return std::max(moment.read_mark, raised_mark_); }
-  bool is_busy() const { return busy_through_ > kBeginningOfTime && busy_through_ + kReadStep >= sliced_through_; }
   bool is_missing_some() const { return !missing_.empty() || unavailable_since_; }
   RoundId next_round() const { return RoundId{std::to_underlying(last_round_) + 1}; }
 
@@ -376,8 +376,7 @@ class PullPlanner {
   Instant revises_from_;
   Instant together_until_;
   Timestamp raised_mark_ = kBeginningOfTime;  // See note_whole_tail().
-  Timestamp sliced_through_ = kBeginningOfTime;
-  Timestamp busy_through_ = kBeginningOfTime;  // The end of the last slice that had many records.
+  bool is_busy_ = false;  // Whether any set is.
   Instant slow_tails_until_;                   // A tail has lately taken long.
   uint32_t to_purge_ = 0;
   std::vector<partition::PartitionId> missing_;

@@ -22,6 +22,7 @@ constexpr Duration kSkew = 250ms;
 constexpr Duration kErasureGap = 7s;
 // A partition that is without a leader for less than this is no reason for a round.
 constexpr Duration kElectionTime = 2s;
+constexpr Duration kOutageAfter = 10s;
 // A round that takes longer may be waiting for a partition that only this node cannot reach.
 constexpr Duration kStuckAfter = 3s;
 // A tail is refused while its records keep being corrected, and each refusal costs a round.
@@ -69,18 +70,18 @@ void PullPlanner::start_slice(Lane lane, std::span<Progress* const> sets, const 
   start_round(Round::Kind::kSlice, lane, std::move(pull), moment, effects);
 }
 
-void PullPlanner::note_records(std::span<const PackedPane> panes, TimeRange time) {
+void PullPlanner::note_records(Progress& progress, std::span<const PackedPane> panes, TimeRange time) {
   const double slices = std::max(1.0 * (time.end - time.begin) / kReadStep, 1.0);
-  sliced_through_ = std::max(sliced_through_, time.end);
-  if (static_cast<double>(records_in(panes)) >= slices * static_cast<double>(tuning_.busy_slice_records))
-    busy_through_ = std::max(busy_through_, time.end);
+  progress.is_busy =
+      static_cast<double>(records_in(panes)) >= slices * static_cast<double>(tuning_.busy_slice_records);
+  is_busy_ |= progress.is_busy;
 }
 
 // However far the slices lag. A tail would then be long, and hold them up even more.
 bool PullPlanner::expects_busy_slice(const Progress& progress, const Moment& moment) const {
   const bool is_due = progress.open.end() < read_mark(moment) && read_mark(moment) > moment.clock.marks.seal() &&
                       moment.now >= progress.slices_from;
-  return is_busy() && (progress.reading || is_due ||
+  return is_busy_ && (progress.reading || is_due ||
                        moment.now < progress.slice_at.value_or(progress.started_at) + kSliceGapMax);
 }
 
@@ -159,7 +160,12 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
   if (!missing_.empty() || (unavailable_since_ && moment.now >= *unavailable_since_ + kElectionTime)) {
     const bool revises = can_have_tail && progress.demand.revise_at != Instant::max();
     if (can_have_tail && progress.refreshes.is_wanted) return {moment.now, revises, true};
-    return {probe_at, revises, revises};
+    if (!is_busy_) return {probe_at, revises, revises};
+    // Its tails are long, and a leader may be missing only because it is overloaded.
+    const bool is_outage = unavailable_since_ && moment.now >= *unavailable_since_ + kOutageAfter;
+    const Instant due = std::max({progress.demand.revise_at, progress.revises_from, revises_from_});
+    const bool is_due = revises && is_outage && due <= moment.now;
+    return {probe_at, is_due, is_due, !is_due};
   }
 
   Refresh next{.is_probe = true};
@@ -185,7 +191,7 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
 // A busy table's revision has the deltas of the last seal. Any others would cost each leader a scan for all
 // the sets, which the shards share only if they ask together.
 bool PullPlanner::needs_update(const Progress& progress, Refresh next, const Moment& moment) const {
-  if (!is_busy() || (next.has_tail && progress.refreshes.is_wanted)) return true;
+  if (!is_busy_ || (next.has_tail && progress.refreshes.is_wanted)) return true;
   if (!missing_.empty()) return false;
   const uint32_t erasure = last_erasure(moment.clock.marks);
   if (!next.revises || next.has_tail || progress.last_erasure != erasure || progress.asked_erasure != erasure)
@@ -287,9 +293,12 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
 
   if (wanted) {
     const bool is_whole = wanted->after.empty();
-    if (const Duration taken = moment.now - round.started; taken >= kSlowTail && !is_missing_some()) {
-      slow_tails_until_ = moment.now + kSlowTailsFor;
-      if (!is_busy()) progress.revises_from = moment.now + kRestPerSlowTail * std::min(taken, kLivePaneMax);
+    if (const Duration taken = moment.now - round.started; taken >= kSlowTail) {
+      const Instant rested = moment.now + kRestPerSlowTail * std::min(taken, kLivePaneMax);
+      if (!is_missing_some()) slow_tails_until_ = moment.now + kSlowTailsFor;
+      // A busy table goes on with its slices, unless those wait for a partition. A quiet one's round has then
+      // only been searching for that.
+      if (is_busy_ ? is_missing_some() : !is_missing_some()) progress.revises_from = rested;
     }
     progress.is_large |= !is_whole && is_large(found.open.tail);
     if (is_whole) note_whole_tail(progress, round, records_in(found.open.tail), moment);

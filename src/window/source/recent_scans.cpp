@@ -17,6 +17,8 @@ constexpr Duration kKeptWhenShortFor = 2s;
 // A base waits for a shard that lags, which would have it read again and be slower still. No change log could
 // bring an older one up to date.
 constexpr Duration kAwaitedFor = partition::ChangeLogTuning().kept_for;
+// A shard's next merger may ask for it again.
+constexpr Duration kSliceKeptFor = 40s;
 // Mergers pull several times within this.
 constexpr Duration kSetKeptFor = 45s;
 constexpr size_t kPaneOverheadBytes = 128;
@@ -175,7 +177,8 @@ bool RecentScans::is_wanted(const Part& part) const {
   const bool is_fetched = part.fetched_by.size() >= part.pass.shard_count;
   if (context_.memory->is_short()) return !is_fetched && unused <= kKeptFor;
   const bool is_base = !part.changes && part.pass.work == SetCost::Work::kScanning;
-  return unused <= (is_base && !is_fetched ? kAwaitedFor : kKeptFor);
+  if (is_base && !is_fetched) return unused <= kAwaitedFor;
+  return unused <= (part.urgency == ScanQueue::Urgency::kBases ? kSliceKeptFor : kKeptFor);
 }
 
 void RecentScans::trim() {

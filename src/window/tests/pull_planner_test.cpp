@@ -225,6 +225,23 @@ TEST_F(Decisions, SlicesThatLagBringNoTailsAndOnlyEmptyProbes) {
   for (const Pull::Set& asked : step().at(Lane::kRevisions).pull.sets) EXPECT_FALSE(asked.open->tail);
 }
 
+TEST_F(Decisions, ABusyTableHasNoTailsForAMissingPartitionUntilTheClockHasLongLackedIt) {
+  const PaneSetId set = add_with_slice({1min, 10s}, {.panes = {{{kStart, kStart + 10s}, 1'000'000}}});
+  const auto has_tail_after = [&](Duration wait) {
+    now += wait;
+    const PullPlanner::Round round = step().at(Lane::kRevisions);
+    merger.absorb(round, Pulled{.sets = std::vector<PanesFound>(1), .missing = {0}}, moment());
+    merger.end(round, moment());
+    merger.set_demand(set, {.revise_at = now});
+    return round.pull.sets.at(0).open->tail.has_value();
+  };
+  EXPECT_FALSE(has_tail_after(20s));
+  EXPECT_FALSE(has_tail_after(20s));
+  clock.unavailable = {0};
+  EXPECT_FALSE(has_tail_after(1s));
+  EXPECT_TRUE(has_tail_after(10s));
+}
+
 TEST_F(Decisions, LeadersOfTheLastReleaseGiveNoRevisionsAndReadersDoNotWaitForThem) {
   const PaneSetId set = add({10s, 10s}, kStart);
   merger.set_demand(set, {.revise_at = now});
