@@ -21,6 +21,8 @@ constexpr size_t kWindowVersionBytesMax = size_t{64} << 20;
 // With more, a final takes a second and a pane nears the limit of a message, so the table asks for more
 // shards.
 constexpr size_t kShardGroupsMax = 4'000'000;
+// New shards add to the work for a while, so a table whose finals are later than this does not ask for them.
+constexpr Duration kSplitsWithin = 5s;
 // What a group takes while a window is assembled, beside its sums: if it gives a row, and if it seldom does.
 constexpr size_t kRowBytes = 88;
 constexpr size_t kTestedRowBytes = 16;
@@ -482,9 +484,9 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   }
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes());
   const Panes& panes = *set.holding.panes;
-  if (panes.keys.rows > kShardGroupsMax ||
-      (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4))
-    listener_.on_short_of_memory();
+  const bool is_large = panes.keys.rows > kShardGroupsMax ||
+                        (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4);
+  if (is_large && finals_behind() < kSplitsWithin) listener_.on_short_of_memory();
   if (set.charge.is_excessive() && !panes.list.empty()) shed(set, kind);
 }
 

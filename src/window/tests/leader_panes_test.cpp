@@ -321,10 +321,16 @@ TEST_F(LeaderPanes, WaitForAShardThatLagsBehindTheSeal) {
   expect_all_records(mergers[1]);
 
   world->run_for(15s);
-  const int64_t later = scanned();
   Merger successor{{1, 2}};
   follow(successor, marks.seal());
-  EXPECT_EQ(scanned() - later, count_before(marks.seal())) << "they go once all have them";
+  EXPECT_LT(scanned() - before, count_before(marks.seal()) / 4) << "the recent ones stay for a successor";
+  expect_all_records(successor);
+
+  world->run_for(45s);
+  const int64_t later = scanned();
+  Merger last{{1, 2}};
+  follow(last, marks.seal());
+  EXPECT_EQ(scanned() - later, count_before(marks.seal())) << "they go in the end";
 }
 
 TEST_F(LeaderPanes, OfDifferentSetsShareAScanIfTheirPullsComeTogether) {
