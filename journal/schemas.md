@@ -50,3 +50,10 @@ The text is reworded instead: each mention gets today's name, an alias if that d
 That comparison found the one fault of the first version, a column that named its table's old schema. It also finds the zone of a materialized view of 0.5.1, which did not record it.
 
 What stands in the way: a plain view over a system relation cannot be bound outside a node, so its rewording is only parsed.
+
+## The tools
+
+ADBC 0.11 could not run `SELECT 1`, since it learns the types by the names of their receive functions, and `pg_type` had none. Alembic needed only schemas and comments.
+dbt's adapter puts a comment before every query, which kept its queries from being reworded, and reads `pg_rewrite`, `pg_depend` and `role_table_grants`. conda-forge and Debian do not have it, so its statements are imitated.
+
+`DROP COLUMN` was left out. Plain views, comments, open transactions and running subscriptions all go by a column's position, and in a stream table so does every stored file. `time` and `bytea` as column types were left out too.

@@ -1,4 +1,4 @@
-"""Django connects with its default settings, and reads and writes a stream table through a model."""
+"""Django connects with its default settings, and reads and writes a schema's stream table by a model."""
 
 from datetime import datetime, timezone
 
@@ -15,10 +15,11 @@ NOON = datetime(2025, 7, 1, 12, tzinfo=timezone.utc)
 def test_a_model_reads_and_writes_records(shared_cluster: Cluster) -> None:
     node = shared_cluster[0]
     table = Meters(node, ", zone = 'Europe/Berlin', allowed_lateness = 'forever'", view=False).table
+    node.sql(f"""CREATE SCHEMA grid; ALTER TABLE {table} SET SCHEMA grid; CREATE TABLE {table} (other int)""")
     host, port = node.sql_address.split(":")
     settings.configure(USE_TZ=True, DATABASES={"default": {
         "ENGINE": "django.db.backends.postgresql", "NAME": "millrace", "USER": "millrace", "HOST": host,
-        "PORT": port}})
+        "PORT": port, "OPTIONS": {"options": "-c search_path=grid,public"}}})
     django.setup()
 
     class Reading(models.Model):  # type: ignore[misc]
@@ -37,5 +38,6 @@ def test_a_model_reads_and_writes_records(shared_cluster: Cluster) -> None:
         with connection.cursor() as cursor:
             cursor.execute("SELECT set_config('TimeZone', %s, false)", ["UTC"])  # As Django 4.2 and later do.
             assert cursor.fetchall() == [("UTC",)]
+            assert connection.introspection.table_names(cursor) == [table, f"{table}_aside"]
     finally:
         connection.close()

@@ -54,6 +54,10 @@ constexpr Former kFormer[] = {
      "reltablespace reloftype reltoastrelid relpersistence relreplident reltuples relpages"},
     {7, "pg_catalog.pg_matviews", "schemaname matviewname definition"},
     {7, "pg_catalog.pg_namespace", "nspname oid"},
+    {7, "pg_catalog.pg_proc", "oid proname"},
+    {7, "pg_catalog.pg_type",
+     "oid typname typlen typarray typtype typcategory typelem typreceive typnamespace typnotnull typtypmod "
+     "typbasetype typcollation typrelid typdelim"},
     {7, "pg_catalog.pg_tables", "schemaname tablename"},
     {7, "pg_catalog.pg_views", "schemaname viewname definition"},
     {7, "millrace.publications",

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
+#include "catalog/model/privileges.h"
 #include "catalog/model/readers.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/schemas.h"
@@ -84,14 +85,12 @@ Options options_of(const catalog::State& state, const TableDef& table) {
 }
 
 std::string privileges_in(uint8_t rights, bool on_schema) {
-  constexpr std::pair<Right, std::string_view> kNames[] = {
-      {Right::kRead, "SELECT"},   {Right::kWrite, "INSERT"},      {Right::kUpdate, "UPDATE"},
-      {Right::kDelete, "DELETE"}, {Right::kTruncate, "TRUNCATE"}, {Right::kAdmin, "admin"}};
   std::vector<std::string_view> names;
-  for (const auto& [right, name] : kNames) {
+  for (const auto& [right, name] : catalog::kPrivileges) {
     if ((rights & bit(right)) == 0) continue;
     names.push_back(!on_schema ? name : bit(right) == SchemaDef::kUsage ? "USAGE" : "CREATE");
   }
+  if ((rights & bit(Right::kAdmin)) != 0) names.emplace_back("admin");
   return fmt::format("{}", fmt::join(names, ", "));
 }
 

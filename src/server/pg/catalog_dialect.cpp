@@ -15,8 +15,8 @@
 namespace millrace::server::pg {
 namespace {
 
-// In `from`, _1 and _2 each stand for one token, __ for all up to the bracket that closes, and ___ for the
-// fewest tokens that will do, or at the end for all the rest. Case and spacing do not count.
+// In `from`, _1, _2 and _3 each stand for one token, __ for all up to the bracket that closes, and ___ for
+// the fewest tokens that will do, or at the end for all the rest. Case and spacing do not count.
 struct Phrase {
   std::string_view from;
   std::string_view to;
@@ -91,9 +91,10 @@ constexpr Phrase kPhrases[] = {
     {"OPERATOR(pg_catalog.~)", "~"},
     {"COLLATE pg_catalog.default", ""},
     {"pg_catalog.pg_table_is_visible(_1.oid)", "_1.relvisible"},
-    {"pg_catalog.pg_get_userbyid(_1.relowner)", "_1.relownername"},
-    {"pg_catalog.pg_get_userbyid(_1.nspowner)", "_1.nspownername"},
-    {"pg_catalog.pg_get_userbyid(___)", "'millrace'"},
+    {"pg_catalog.pg_get_userbyid(", "pg_get_userbyid("},
+    {"pg_get_userbyid(_1.relowner)", "_1.relownername"},
+    {"pg_get_userbyid(_1.nspowner)", "_1.nspownername"},
+    {"pg_get_userbyid(___)", "'millrace'"},
     {"pg_catalog.pg_encoding_to_char(d.encoding)", "'UTF8'"},
     {"pg_catalog.format_type(_1.atttypid, _1.atttypmod)", "_1.atttypname"},
     {"pg_catalog.array_to_string(c.reloptions || ___ x), ', ')", "c.reloptions"},
@@ -113,9 +114,9 @@ constexpr Phrase kPhrases[] = {
     {"obj_description(_1.oid __)",
      "(SELECT description FROM pg_catalog.pg_description noted WHERE noted.objoid = _1.oid AND "
      "noted.objsubid = 0)"},
-    {"col_description(_1._2, a.attnum)",
+    {"col_description(_1._2, _3.attnum)",
      "(SELECT description FROM pg_catalog.pg_description noted WHERE noted.objoid = _1._2 "
-     "AND noted.objsubid = a.attnum)"},
+     "AND noted.objsubid = _3.attnum)"},
     {"obj_description(___)", "NULL::text"},
     {"pg_catalog.shobj_description(___)", "NULL::text"},
     {"col_description(___)", "NULL::text"},
@@ -130,6 +131,15 @@ constexpr Phrase kPhrases[] = {
     {"a.attnum <= (SELECT i.indnkeyatts ___)", "true"},
     {"(NOT i.indimmediate) AND EXISTS (___) AS _1", "false AS _1"},
     {"pg_catalog.pg_get_constraintdef(_1.oid, true)", "_1.condefinition"},
+
+    // ADBC
+    {"typname, typreceive,", "typname, typreceivename AS typreceive,"},
+    {"typreceive::text", "typreceivename"},
+    {"OR typsend != 0", ""},
+    {"::regclass::oid", "::regclass"},
+
+    // dbt
+    {"pg_is_other_temp_schema(__)", "false"},
 
     // JDBC
     {"_1::regclass",
@@ -253,7 +263,7 @@ class Reworder {
         return pattern.size() == 1 ? text.size() : match_later(pattern.subspan(1), text, at);
       const size_t taken = wanted == "__" ? until_closed(text.subspan(at)) : 1;
       spend(taken);
-      if (wanted == "_1" || wanted == "_2") {
+      if (wanted == "_1" || wanted == "_2" || wanted == "_3") {
         captures_[std::string(wanted)] = text[at];
       } else if (wanted != "__" && !same_token(wanted, text[at])) {
         return std::nullopt;
@@ -284,7 +294,7 @@ class Reworder {
 
 bool is_catalog_query(std::string_view sql) {
   static const RE2 kCatalogQuery(
-      R"((?is)^\s*select\b.*\b((from|join)\s+(pg_catalog\.|information_schema\.|pg_(class|attribute|type)\b)|pg_get_viewdef))");
+      R"((?is)^\s*(/\*.*?\*/\s*)?select\b.*\b((from|join)\s+(pg_catalog\.|information_schema\.|pg_(class|attribute|type)\b)|pg_get_viewdef))");
   return sql.size() <= kQueryBytesMax && RE2::PartialMatch({sql.data(), sql.size()}, kCatalogQuery);
 }
 

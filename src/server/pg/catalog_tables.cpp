@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/model/privileges.h"
 #include "catalog/service.h"
 #include "format/array.h"
 #include "format/parse.h"
@@ -278,32 +279,115 @@ char category_of(TypeId type) {
   return type == kUuid || type == kJsonb || type == kBytes ? 'U' : 'N';
 }
 
+// Drivers tell how a type is sent by the name of this function. Its OID is their only way to it.
+std::pair<int64_t, std::string> receiver_of(const WireType& type) {
+  constexpr int64_t kFirstReceiverOid = 5000;
+  constexpr std::array kWithUnderscore = {"numeric", "uuid", "timestamptz", "timestamp",
+                                          "jsonb",   "date", "interval",    "json"};
+  const std::string name(type.name);
+  return {kFirstReceiverOid + type.oid,
+          name + (std::ranges::count(kWithUnderscore, name) > 0 ? "_recv" : "recv")};
+}
+
 Definition pg_type() {
+  return {"pg_catalog",
+          "pg_type",
+          {{"oid", kOid},
+           {"typname", kText},
+           {"typlen", kSmall},
+           {"typarray", kOid},
+           {"typtype", kText},
+           {"typcategory", kText},
+           {"typelem", kOid},
+           {"typreceive", kOid},
+           {"typreceivename", kText}},
+          {{{"typnamespace", kOid}, kCatalogSchemaOid},
+           {{"typnotnull", kBool}, false},
+           {{"typtypmod", kInt}, -1},
+           {{"typbasetype", kOid}, 0},
+           {{"typcollation", kOid}, 0},
+           {{"typrelid", kOid}, 0},
+           {{"typdelim", kText}, ","}},
+          [](const Sight&) {
+            Table rows{{kUnknownTypeOid, "unknown", -2, 0, 'p', 'X', 0, 0, "-"}};
+            for (const WireType& type : wire_types()) {
+              const auto [receiver, name] = receiver_of(type);
+              rows.push_back({type.oid, type.name, type.size, type.array_oid, 'b', category_of(type.id), 0,
+                              receiver, name});
+              // Npgsql sends no array as a parameter unless it finds its type here.
+              rows.push_back({type.array_oid, fmt::format("_{}", type.name), -1, 0, 'b', 'A', type.oid,
+                              kArrayReceiveOid, "array_recv"});
+            }
+            return rows;
+          }};
+}
+
+Definition pg_proc() {
+  return {"pg_catalog",
+          "pg_proc",
+          {{"oid", kOid}, {"proname", kText}},
+          {{{"pronamespace", kOid}, kCatalogSchemaOid}},
+          [](const Sight&) {
+            Table rows{{kArrayReceiveOid, "array_recv"}};
+            for (const WireType& type : wire_types())
+              rows.push_back({receiver_of(type).first, receiver_of(type).second});
+            return rows;
+          }};
+}
+
+Definition pg_rewrite() {
+  return {"pg_catalog",
+          "pg_rewrite",
+          {{"oid", kOid}, {"ev_class", kOid}},
+          {{{"rulename", kText}, "_RETURN"}},
+          [](const Sight& sight) {
+            Table rows;
+            for (const Relation& one : sight.relations) {
+              if (!one.sources.empty()) rows.push_back({one.rule_oid(), one.oid});
+            }
+            return rows;
+          }};
+}
+
+// Only what views read. A view's rule is part of it, and depends on each of its sources.
+Definition pg_depend() {
+  return {"pg_catalog",
+          "pg_depend",
+          {{"classid", kOid}, {"objid", kOid}, {"refclassid", kOid}, {"refobjid", kOid}, {"deptype", kText}},
+          {{{"objsubid", kInt}, 0}, {{"refobjsubid", kInt}, 0}},
+          [](const Sight& sight) {
+            Table rows;
+            const int64_t rules = oid_of_catalog_table(sight, "pg_rewrite");
+            const int64_t relations = oid_of_catalog_table(sight, "pg_class");
+            for (const Relation& one : sight.relations) {
+              if (!one.sources.empty()) rows.push_back({rules, one.rule_oid(), relations, one.oid, 'i'});
+              for (const int64_t source : one.sources)
+                rows.push_back({rules, one.rule_oid(), relations, source, 'n'});
+            }
+            return rows;
+          }};
+}
+
+// Who made a grant is not kept, so it counts as that of whoever can revoke it.
+Definition information_grants() {
   return {
-      "pg_catalog",
-      "pg_type",
-      {{"oid", kOid},
-       {"typname", kText},
-       {"typlen", kSmall},
-       {"typarray", kOid},
-       {"typtype", kText},
-       {"typcategory", kText},
-       {"typelem", kOid},
-       {"typreceive", kOid}},
-      {{{"typnamespace", kOid}, kCatalogSchemaOid},
-       {{"typnotnull", kBool}, false},
-       {{"typtypmod", kInt}, -1},
-       {{"typbasetype", kOid}, 0},
-       {{"typcollation", kOid}, 0},
-       {{"typrelid", kOid}, 0},
-       {{"typdelim", kText}, ","}},
-      [](const Sight&) {
-        Table rows{{kUnknownTypeOid, "unknown", -2, 0, 'p', 'X', 0, 0}};
-        for (const WireType& type : wire_types()) {
-          rows.push_back({type.oid, type.name, type.size, type.array_oid, 'b', category_of(type.id), 0, 0});
-          // Npgsql sends no array as a parameter unless it finds its type here.
-          rows.push_back(
-              {type.array_oid, fmt::format("_{}", type.name), -1, 0, 'b', 'A', type.oid, kArrayReceiveOid});
+      "information_schema",
+      "role_table_grants",
+      {{"grantor", kText},
+       {"grantee", kText},
+       {"table_schema", kText},
+       {"table_name", kText},
+       {"privilege_type", kText}},
+      {{{"table_catalog", kText}, "millrace"}, {{"is_grantable", kText}, "NO"}},
+      [](const Sight& sight) {
+        Table rows;
+        for (const Relation& one : sight.relations) {
+          for (const auto& [grantee, rights] : one.grants) {
+            for (const auto& [right, name] : catalog::kPrivileges) {
+              if ((rights & catalog::bit(right)) != 0)
+                rows.push_back({one.may_grant ? sight.user : one.owner, grantee, one.schema, one.name, name});
+            }
+          }
         }
         return rows;
       }};
@@ -539,12 +623,10 @@ std::vector<Definition> definitions() {
        {{"name", kText}, {"setting", kText}},
        {},
        [](const Sight&) { return Table{{"max_index_keys", 32}}; }},
-      // Npgsql knows an array's type by this function.
-      {"pg_catalog",
-       "pg_proc",
-       {{"oid", kOid}, {"proname", kText}},
-       {},
-       [](const Sight&) { return Table{{kArrayReceiveOid, "array_recv"}}; }},
+      pg_proc(),
+      pg_rewrite(),
+      pg_depend(),
+      information_grants(),
       {"pg_catalog", "pg_range", {{"rngtypid", kOid}, {"rngsubtype", kOid}, {"rngmultitypid", kOid}}},
       {"pg_catalog",
        "pg_enum",

@@ -15,7 +15,7 @@ constexpr int64_t kFirstSystemOid = 10'000;
 constexpr int64_t kFirstUserOid = 16'384;
 constexpr int64_t kFirstPublicOid = 2200;
 
-// Leaves room for a table's key and its aside table.
+// Leaves room for a table's key and its aside table, and for a view's rule.
 int64_t oid_of(uint32_t id) { return kFirstUserOid + 4 * int64_t{id}; }
 
 std::string options_of(const catalog::State& state, const partition::TableDef& table) {
@@ -88,6 +88,19 @@ std::string shown_owner(const catalog::State& state, uint32_t id) {
 catalog::Comments comments_on(const catalog::State& state, uint32_t id) {
   const auto found = state.comments.find(id);
   return found == state.comments.end() ? catalog::Comments() : *found->second;
+}
+
+std::set<int64_t> sources_of(const catalog::State& state, const std::string& key) {
+  std::set<int64_t> oids;
+  if (const auto plain = catalog::find(state.plain_views, key)) {
+    for (const catalog::PlainView::Source& source : plain->sources) oids.insert(oid_of(source.id));
+  } else if (const catalog::Views::Ptr view = state.views.find(key)) {
+    oids.insert(oid_of(view->source != 0 ? view->source : view->table));
+    for (const uint32_t id : view->dimensions) {
+      if (view->source == 0) oids.insert(oid_of(id));
+    }
+  }
+  return oids;
 }
 
 // A relation that the viewer has no right on hides a later one too.
@@ -171,7 +184,14 @@ std::vector<Relation> relations_of(const query::Viewer& viewer, std::span<const 
     relation.key_in_catalog = std::exchange(relation.name, name);
     relation.privileges = privileges_of(state, id, table);
     relation.owner = shown_owner(state, id);
-    if (relation.oid == oid_of(id)) relation.comments = comments_on(state, id);
+    if (relation.oid == oid_of(id)) {
+      relation.comments = comments_on(state, id);
+      relation.sources = sources_of(state, relation.key_in_catalog);
+      relation.may_grant = user && (user->owns(id) || user->has(Right::kAdmin, kEveryRelation));
+      for (const auto& [grantee, def] : state.users) {
+        if (def->own(id) != 0 && (relation.may_grant || def == user)) relation.grants[grantee] = def->own(id);
+      }
+    }
     all.push_back(std::move(relation));
   };
   for (const auto& [key, table] : state.tables) {

@@ -35,11 +35,15 @@ struct Relation {
   std::string key_in_catalog;
   std::string owner = kCluster;
   catalog::Comments comments;
+  std::set<int64_t> sources;              // The OIDs of what a view names.
+  std::map<std::string, uint8_t> grants;  // Those on itself that the viewer has or can revoke, by user.
+  bool may_grant = false;
   bool is_visible = false;  // Its name alone stands for it, by the search path.
 
   std::optional<uint32_t> length_of(uint32_t column) const;
   std::optional<std::string> default_of(uint32_t column) const;
   int64_t key_oid() const { return oid + 1; }
+  int64_t rule_oid() const { return oid + 3; }  // Of a view's query.
   std::string key_name() const { return name + "_pkey"; }
   // Such as "(meter_id, ts)".
   std::string key_columns() const;
