@@ -51,7 +51,8 @@ QUERIES = [
     """select grantee, privilege_type from "millrace".INFORMATION_SCHEMA.role_table_grants
        where grantor = current_role and grantee != current_role and table_name = 'top'""",
     """select tbl.relname, whole.description, col.attname,
-              pg_catalog.format_type(col.atttypid, col.atttypmod), part.description, pg_get_userbyid(tbl.relowner)
+              pg_catalog.format_type(col.atttypid, col.atttypmod), part.description,
+              pg_get_userbyid(tbl.relowner)
        from pg_catalog.pg_namespace sch join pg_catalog.pg_class tbl on tbl.relnamespace = sch.oid
        join pg_catalog.pg_attribute col on col.attrelid = tbl.oid
        left outer join pg_catalog.pg_description whole on (whole.objoid = tbl.oid and whole.objsubid = 0)

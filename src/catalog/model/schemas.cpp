@@ -68,7 +68,8 @@ void set_owner(State& state, uint32_t schema, const std::string& name) {
   if (const std::string old = owner_of(state, schema); !old.empty()) {
     User user = existing_user(state, old);
     user.drop_inherited();
-    if ((user.rights[schema] &= ~kOwnsSchema) == 0) user.rights.erase(schema);
+    user.rights[schema] &= ~kOwnsSchema;
+    if (user.rights[schema] == 0) user.rights.erase(schema);
     put(state.users, std::move(user));
   }
   User user = existing_user(state, name);
