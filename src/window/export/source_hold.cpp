@@ -84,8 +84,17 @@ Timestamp soon_due_before(const partition::TableDef& saved_in, const partition::
 }
 
 Task<> follow_erasures(const Context& context, SharedView rollup, partition::TableId saved_in) {
-  const std::shared_ptr<partition::ClockFollower> clock = context.partitions.clock(rollup->table());
-  const std::shared_ptr<partition::ClockFollower> of_windows = context.partitions.clock(saved_in);
+  std::shared_ptr<partition::ClockFollower> clock;
+  std::shared_ptr<partition::ClockFollower> of_windows;
+  while (!of_windows) {
+    try {
+      clock = context.partitions.clock(rollup->table());
+      of_windows = context.partitions.clock(saved_in);
+    } catch (const Error& error) {
+      spdlog::debug("view {} cannot follow erasures for now: {}", rollup->def->name, error.message());
+    }
+    if (!of_windows) co_await sleep(context.runtime, kRetryDelay);
+  }
   SourceHold hold(*context.catalog.state(), rollup->def->id);
   Instant review_at;
   for (uint32_t told = 0, seen = UINT32_MAX;; co_await clock->changed().wait_for(kReviewEvery)) {

@@ -21,6 +21,15 @@ auto ask_first_merger(partition::Router& router, Request request) {
                              [request] { return request; });
 }
 
+// The node's partitions and its views may hear of a drop at different moments.
+Timestamp seal_of(const Context& context, partition::TableId table) {
+  try {
+    return context.partitions.clock(table)->reading().marks.seal();
+  } catch (const Error&) {
+    return kBeginningOfTime;
+  }
+}
+
 }  // namespace
 
 Readers::Seat::Seat(const Context& context, const SharedView& view)
@@ -96,7 +105,7 @@ Task<> Readers::keep_reporting() {
       const partition::TableId table = use->view->table();
       if (!context_.views.exists(id)) continue;
       if (use->awaiting_finals > 0 && use->final_through > kBeginningOfTime) {
-        const Timestamp seal = context_.partitions.clock(table)->reading().marks.seal();
+        const Timestamp seal = seal_of(context_, table);
         const Timestamp next_end = use->view->windows.first_ending_after(use->final_through).end;
         if (seal >= next_end)
           std::tie(cost.final_through, cost.finals_behind) = std::pair(use->final_through, seal - next_end);

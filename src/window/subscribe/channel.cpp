@@ -143,13 +143,14 @@ Task<> Channel::revise_here() {
     began = context_.runtime.now();
     const uint32_t erasure = last_erasure(marks());
     if (subscribers_[Emit::kAll] == 0) continue;
-    WindowReader reader(context_, view_,
-                        {view_->def, {.begin = result_log.through() + 1us}, true, false, true});
-    reader.use(subtotals_);
+    std::optional<WindowReader> reader;
     std::vector<SharedWindowVersion> newest;
     try {
+      reader.emplace(context_, view_,
+                     ReadRequest{view_->def, {.begin = result_log.through() + 1us}, true, false, true});
+      reader->use(subtotals_);
       while (newest.size() < kRevisedWindowsMax) {
-        const SharedWindowVersion window_version = co_await reader.next_window_version();
+        const SharedWindowVersion window_version = co_await reader->next_window_version();
         if (!window_version || is_closed(window_version->result.status)) break;
         // One that is too large has no revisions.
         const std::optional<Error>& error = window_version->result.error;
@@ -168,8 +169,8 @@ Task<> Channel::revise_here() {
       result_log.stop_revising_before(newest.back()->result.window.end);
     for (const auto& [end, before] : result_log.provisional()) {
       const auto is_it = [&](const SharedWindowVersion& one) { return one->result.window.end == end; };
-      if (end > reader.seal() && before->result.rows.rows > 0 && std::ranges::none_of(newest, is_it)) {
-        const bool is_whole = !reader.is_incomplete();
+      if (end > reader->seal() && before->result.rows.rows > 0 && std::ranges::none_of(newest, is_it)) {
+        const bool is_whole = !reader->is_incomplete();
         newest.push_back(std::make_shared<WindowVersion>(
             WindowResult{before->result.window, is_whole ? Status::kProvisional : Status::kIncomplete},
             Basis{.restated = erasure, .is_whole = is_whole}));
