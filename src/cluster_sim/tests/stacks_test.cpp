@@ -57,6 +57,24 @@ TEST_F(Stacks, ASourceKeepsItsWindowsUntilTheTotalHasSavedAnErasure) {
   EXPECT_EQ(total(), Numbers{0});
 }
 
+TEST_F(Stacks, ASourcesLastWindowExpiresThoughTheTotalEndsWithIt) {
+  sql("CREATE TABLE r (meter int, ts timestamptz, PRIMARY KEY (meter, ts)) "
+      "WITH (event_time = 'ts', partitions = 1)");
+  sql("CREATE MATERIALIZED VIEW fine WITH (retention = '5 years') AS SELECT window_start, meter, "
+      "count(*) AS kwh FROM TUMBLE(r, ts, '10 seconds') GROUP BY 1, 2");
+  sql("CREATE MATERIALIZED VIEW coarse WITH (retention = '5 years') AS SELECT window_start, "
+      "sum(kwh) AS kwh FROM TUMBLE(fine, window_start, '1 minute') GROUP BY 1");
+  sql("INSERT INTO r SELECT 1, date_trunc('minute', {}::timestamptz) + g * interval '1 second' "
+      "FROM generate_series(0, 59) g",
+      at(0));
+  sql("CALL seal('r', {})", at(200));
+  sql("ALTER TABLE r SET (retention = '1 minute')");
+  sql("ALTER MATERIALIZED VIEW fine SET (retention = '1 minute')");
+  world.run_for(5min);
+  EXPECT_EQ(sql("SELECT count(*) FROM fine"), Numbers{0});
+  EXPECT_EQ(total(), Numbers{60});
+}
+
 TEST_F(Stacks, ASourceThatWasKeptForEverWaitsForThatToo) {
   expire_before_totals_are_saved("window_start, meter");
   const sim::Conditions slow = std::exchange(world.conditions, {});

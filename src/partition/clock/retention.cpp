@@ -192,7 +192,9 @@ void Retention::advance(const Moment& moment) {
   note_published(moment, moment.partitions_available ? std::min(step, kStepMax) : 0s);
   const Timestamp due = due_limit(holds()).from;
   invariant(due <= std::max(outlook_.due(), kBeginningOfTime), "no record falls due within the retention");
-  if (due > marks.expiring_before) marks.expiring_before = std::max(marks.expiring_before, floor_to(due, 1s));
+  // That hold lies just after a saved window's end, and may never move again.
+  const Timestamp edge = due == record_.outlived_before ? due : floor_to(due, 1s);
+  marks.expiring_before = std::max(marks.expiring_before, edge);
 }
 
 }  // namespace millrace::partition
