@@ -228,7 +228,7 @@ Task<> ChangeFollower::send(Restatement restatement) {
   const TimeRange left{std::max(sender_.cursor().restating_through, restatement.sent_through) + 1us,
                        sender_.cursor().through + 1us};
   for (const auto& [end, changes] : restatement.rows) {
-    if (!sender_.can_take_rows(end, start_.began_after) ||
+    if (!sender_.can_take_rows(end, start_.began_after) || (end <= read_through_ && sender_.has_empty(end)) ||
         std::ranges::any_of(changes, &WindowChange::must_be_read))
       restatement.to_read.add_windows({end, end + 1us}, view_->windows);
   }
@@ -298,6 +298,7 @@ Task<> ChangeFollower::send_read(EndSet runs, uint32_t number) {
       co_await sender_.send_changed(view_->windows.covered_by(older), ends.begin - 1us);
   }
   HistoryWalk walk{ends.begin - 1us, ends.end - 1us, terms, Backlog::Lane::kChanges};
+  note_read(walk.through);
   walk.send = [this](SharedWindowVersion window_version) -> Task<> {
     const Timestamp end = window_version->result.window.end;
     const bool is_large = window_version->is_paged() || window_version->result.rows.rows > Event::kRowsMax;

@@ -32,6 +32,8 @@ class ChangeFollower {
   void note_restated(Timestamp end);
   // The subscriber gets this version of a window.
   void note_version(const WindowVersion& window_version);
+  // Windows that end by this are about to be read for it.
+  void note_read(Timestamp through) { read_through_ = std::max(read_through_, through); }
 
   // Whatever it sends from now on has this restatement. The cursor is behind it while windows wait.
   uint32_t followed() const { return std::max(followed_, sender_.cursor().restated); }
@@ -92,6 +94,8 @@ class ChangeFollower {
   // By end, the WindowVersion::last_move of the subscriber's windows that are ahead of its restatement.
   std::map<Timestamp, uint32_t> last_moves_;
   Timestamp unknown_through_ = kBeginningOfTime;  // It stands for those that did not fit there.
+  // A window that was found empty has no version, so nobody knows which moves have emptied it.
+  Timestamp read_through_ = kBeginningOfTime;
   TaskScope tasks_;
 };
 

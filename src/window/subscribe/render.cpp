@@ -266,6 +266,11 @@ uint64_t make_events(const View& view, const std::optional<expr::Evaluator>& fil
     delivery.previous =
         std::make_shared<WindowVersion>(patched(delivery.previous->result, sum, sum.after->result));
   }
+  if (delivery.had) {
+    const WindowResult& before = delivery.previous->result;
+    delivery.previous = std::make_shared<WindowVersion>(
+        without(before, without(before, passing(delivery.had->result, filter))));
+  }
   WindowResult result = passing(delivery.window_version->result, filter);
   if (delivery.is_restated && result.status == Status::kFinal) result.status = Status::kRestated;
   const uint64_t digest = is_closed(result.status) ? digest_of_passing(view, result) : 0;

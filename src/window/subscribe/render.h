@@ -22,6 +22,8 @@ struct Delivery {
   std::vector<WindowChange> changes;     // If the window has several, their sum is sent in place of the last.
   std::optional<uint32_t> restatement;   // As in Event.
   std::vector<WindowChange> patches;     // That the subscriber has applied to `previous`.
+  // All that the subscriber has, if it may be ahead of `previous`. No group is removed that this lacks.
+  SharedWindowVersion had;
 
   bool is_spooled = false;
 

@@ -219,6 +219,7 @@ Task<bool> Sender::send_rows(std::vector<WindowChange> changes) {
     delivery.known_digest = 0;
   } else {
     delivery.previous = changes.back().before;
+    if (had.was_compared && had.has_baseline()) delivery.had = *had.baseline;
   }
   if (changes.size() > 1) delivery.changes = changes;
   const Posted posted = co_await post(delivery, Priority::kRevision);
@@ -287,7 +288,8 @@ Task<bool> Sender::send_closed(Delivery delivery, Priority priority, bool more_f
   SentWindow sent{.end = window_version->result.window.end,
                   .revision = delivery.revision,
                   .state = state_after(posted.has_failed),
-                  .digest = posted.digest};
+                  .digest = posted.digest,
+                  .was_compared = delivery.previous != nullptr};
   if (sends_rows() && !posted.has_failed) sent.baseline = outbox_.backlog().baselines().keep(window_version);
   sent_.note(std::move(sent));
   co_return true;

@@ -73,6 +73,8 @@ class Sender {
   Task<bool> send_restated(SharedWindowVersion window_version);
   // Whether a window that is read again can be compared with what the subscriber has.
   bool has_baseline(Timestamp end) const;
+  // Whether the subscriber is known to have that window without rows, with or without a message.
+  bool has_empty(Timestamp end) const { return sent_.find(end).digest == 0; }
   // Whether the subscriber has a version of that window to which rows can be added.
   bool can_take_rows(Timestamp end, Timestamp began_after) const;
   // All of one window, in order. They make one message. False if the window has come into doubt meanwhile.

@@ -22,6 +22,7 @@ struct SentWindow {
   State state = State::kSent;
   std::optional<uint64_t> digest;  // Of its rows, if that is known. See digest_of().
   Baselines::Baseline baseline;
+  bool was_compared = false;  // Its last message had the rows in which a version that was read differed.
   // The `before` and `after` of each WindowChange that has been sent on top of the baseline.
   std::vector<std::pair<Baselines::Baseline, Baselines::Baseline>> patches;
 };

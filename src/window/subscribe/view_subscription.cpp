@@ -287,6 +287,7 @@ Task<> ViewSubscription::send_history(Timestamp through) {
     co_await sender_.advanced().wait_until(history_waits_until_);
   HistoryWalk walk{
       cursor.through, through, {std::max(cursor.restated, cursor.restating), sender_.sends_rows()}};
+  changes_->note_read(through);
   walk.send = [this](SharedWindowVersion final) { return send_final(std::move(final), Priority::kScan); };
   walk.on_retired = [this, retained_from = sender_.retained_from()](TimeRange last) -> Task<> {
     if (last.begin < retained_from) co_return;

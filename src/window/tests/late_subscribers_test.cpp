@@ -307,6 +307,81 @@ TEST_P(LateSubscribersOf, FinalsAreOnTimeBesideConstantLateRecordsAndAllEndsRigh
   }
 }
 
+// It begins a restatement while it is far behind, so it reads the changed window only after later changes.
+class LaggingSubscriber : public LateSubscribers {
+ protected:
+  static constexpr Timestamp kEnd = kHour + 10s;
+
+  // The last three records are those of that window.
+  void begin_restatement() {
+    view = &create({.window = {10s, 10s}, .keys = {"meter"}});
+    std::vector<Record> history;
+    for (int window = 1; window <= 4000; ++window) history.push_back({1, kHour - window * 10s});
+    write(history, kHour);
+    world->run_for(5s);
+    subscription = nodes[(merger_of(view->def) + 1) % nodes.size()].windows->subscribe(
+        {.views = {view->def}, .emit = Emit::kChanges, .from = kBeginningOfTime});
+    world->run_for(5s);
+    write(std::vector<Record>{{1, kHour, 1, "day", 1}, {2, kHour, 1, "day", 1}, {3, kHour, 1, "day", 1}},
+          kEnd);
+    world->run_for(5s);
+    edit(records.size() - 3, Record{1, kHour, 1, "day", 2});
+    world->run_for(3s);
+    take();
+  }
+
+  void close_later_windows() {
+    for (int minutes = 1; minutes <= 3; ++minutes) {
+      write(std::vector<Record>{{1, kEnd + minutes * 1min - 1s}}, kEnd + minutes * 1min);
+      world->run_for(5s);
+    }
+  }
+
+  void take() {
+    for (const EventPtr& event : world->run(subscription->next())) {
+      subscriber.take(*event, 1);
+      if (event->type == Event::Type::kWindow && event->window.end == kEnd)
+        versions.push_back(subscriber.windows[kEnd].lines());
+    }
+  }
+
+  void catch_up() {
+    ASSERT_THAT(versions, IsEmpty());
+    for (const Duration until = world->elapsed() + 20s; world->elapsed() < until;) take();
+    EXPECT_EQ(subscriber.closed(), view->model.results(records, {}));
+    EXPECT_THAT(subscriber.changed, IsEmpty()) << "a notice would have had the window read again anyway";
+  }
+
+  void TearDown() override {
+    subscription = nullptr;
+    LateSubscribers::TearDown();
+  }
+
+  const TestView* view = nullptr;
+  std::unique_ptr<Subscription> subscription;
+  Told subscriber;
+  std::vector<Lines> versions;  // Of that window, after each of its messages.
+};
+
+TEST_F(LaggingSubscriber, GetsNoOlderRowsOnTopOfARecomputedWindow) {
+  begin_restatement();
+  for (int meter = 1; meter <= 2; ++meter)
+    edit(records.size() - 4 + meter, Record{meter, kHour, 1, "day", 9});
+  close_later_windows();
+  nodes[merger_of(view->def)].machine->kill();  // Its successor lacks the window's panes.
+  world->run_for(10s);
+  catch_up();
+  EXPECT_THAT(versions, ElementsAre(ElementsAre("1|1|9|9|", "2|1|9|9|", "3|1|1|1|")));
+}
+
+TEST_F(LaggingSubscriber, GetsNoOlderRowsInPlaceOfAWindowThatHasBeenEmptied) {
+  begin_restatement();
+  for (int meter = 1; meter <= 3; ++meter) edit(records.size() - 1, std::nullopt);
+  close_later_windows();
+  catch_up();
+  EXPECT_THAT(versions, IsEmpty());
+}
+
 class LateSubscribersUnderRetention : public LateSubscribers {
  protected:
   // A cursor from kHour + 1min is renewed three minutes after the start, when half of this is left.
