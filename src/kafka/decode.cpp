@@ -142,7 +142,7 @@ class Decoder {
         records_.append(run.batch);
       }
       for (format::InvalidRecord& record : run.invalid) {
-        if (syntax == format::Syntax::kJson && record.raw.size() + 4 > format::kRecordBytesMax) {
+        if (syntax == format::Syntax::kJson && format::may_be_cut(record.raw)) {
           of_a_long_one = record.cause;
         } else {
           decoded_.reject(offsets[std::min<size_t>(record.row, offsets.size()) - 1], record);
@@ -175,11 +175,13 @@ class Decoder {
 
 void Decoded::reject(int64_t offset, std::string_view raw, std::string_view cause, std::string_view key) {
   invalid_offsets.insert(offset);
-  while (!raw.empty()) {
+  size_t parts = 0;
+  for (; !raw.empty(); ++parts)
     raw.remove_prefix(invalid.emplace_back(format::whole_characters(raw, format::kRecordBytesMax)).size());
+  const std::string located = fmt::format("offset {}: {}", offset, format::printable(cause, 700));
+  for (size_t part = 1; part <= parts; ++part)
     causes.push_back(
-        format::cause_with_key(fmt::format("offset {}: {}", offset, format::printable(cause, 700)), key));
-  }
+        format::cause_with_key(parts == 1 ? located : format::cause_of_part(located, part, parts), key));
 }
 
 void Decoded::reject(int64_t offset, const format::InvalidRecord& record) {

@@ -1,5 +1,6 @@
 """An erasure is `purged` only while no copy of its key is left, wherever that was kept."""
 
+import json
 from pathlib import Path
 from typing import Any
 
@@ -73,6 +74,20 @@ def test_an_invalid_row_that_gives_its_key_twice_goes_with_either(shared_cluster
               {"Content-Type": "application/x-ndjson"})
     node.sql("""CALL erase('twice', '{"id": 4711}')""")
     assert node.sql("SELECT aside_raw FROM twice_aside") == [(lines[-1],)]
+
+
+def test_an_invalid_row_that_is_cut_before_its_key_goes_with_any(shared_cluster: Cluster) -> None:
+    node = shared_cluster[0]
+    node.sql("""CREATE TABLE long (note text, id int, ts timestamptz, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts')""")
+    long, longer = "x" * (2 << 20), "x" * (9 << 20)
+    objects = [{"note": "json" + long, "id": 4711}, {"id": 4711, "note": long}, {"id": 9, "note": long}]
+    rows = [f"wide{long},4711,{at(0)},more", f"endless{longer},4711,{at(0)}", f"other{long},9,{at(0)}"]
+    for lines in map(json.dumps, objects), ["note,id,ts", f"valid,1,{at(0)}", *rows]:
+        reply = node.http("/v1/tables/long/records?on_error=aside", "\n".join(lines) + "\n")
+        assert len(reply.json()["aside"]) == 3
+    node.sql("""CALL erase('long', '{"id": 4711}')""")
+    assert sorted(node.sql("SELECT left(aside_raw, 8) FROM long_aside")) == [("otherxxx",), ('{"id": 9',)]
 
 
 @pytest.mark.parametrize("suffix", ["", "_homes"], ids=["table", "dimension"])

@@ -75,6 +75,17 @@ def test_a_bad_message_is_set_aside_and_blocks_nothing(shared_cluster: Cluster, 
         *(text.strip() for text in bad), r"\x00\xff avro"}
 
 
+def test_an_erasure_takes_every_part_of_a_long_message(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    messages = [{"note": "x" * 1_500_000, "meter": 4711, "more": "y" * 1_000_000}, {"meter": 9}]
+    broker.produce(topic.table, 0, map(json.dumps, messages), "-X", "message.max.bytes=9000000")
+    topic.subscribe(", readers = 1")
+    eventually(lambda: topic.committed() == 2)
+    assert len(topic.aside()) == 4
+    topic.node.sql(f"""CALL erase('{topic.table}', '{{"meter": 4711}}')""")
+    assert topic.aside("left(aside_raw, 20)") == [('{"meter": 9}',)]
+
+
 def test_a_message_may_have_a_byte_order_mark(shared_cluster: Cluster, broker: Broker) -> None:
     topic = Topic(shared_cluster[0], broker, partitions=1)
     topic.subscribe(", readers = 1")

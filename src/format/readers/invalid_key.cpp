@@ -4,12 +4,14 @@
 #include "column/builder.h"
 #include "format/parse.h"
 #include "format/print.h"
+#include "format/record_size.h"
 
 namespace millrace::format {
 namespace {
 
 // A longer value is not kept, and its record's text is searched instead.
 constexpr size_t kValueBytesMax = 1024;
+constexpr std::string_view kPartEnd = " of a long message)";
 
 // Removes the part after the first zero byte from `rest`, and all before it.
 std::optional<std::string_view> take_part(std::string_view& rest) {
@@ -46,6 +48,17 @@ std::string cause_with_key(std::string_view cause, std::string_view packed_key) 
 }
 
 std::string_view cause_without_key(std::string_view both) { return both.substr(0, both.find('\0')); }
+
+bool may_be_cut(std::string_view raw) {
+  constexpr size_t kCharacterBytesMax = 4;
+  return raw.size() + kCharacterBytesMax > kRecordBytesMax;
+}
+
+std::string cause_of_part(std::string_view cause, size_t part, size_t parts) {
+  return fmt::format("{} (part {} of {}{}", cause, part, parts, kPartEnd);
+}
+
+bool names_a_part(std::string_view cause) { return cause.ends_with(kPartEnd); }
 
 std::optional<Batch> unpack_key(std::string_view both, const Schema& schema,
                                 std::span<const uint32_t> wanted) {

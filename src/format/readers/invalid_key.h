@@ -18,6 +18,13 @@ std::string packed_key(const Schema& schema, std::span<const uint32_t> key, std:
 std::string cause_with_key(std::string_view cause, std::string_view packed_key);
 std::string_view cause_without_key(std::string_view both);
 
+// Whether the text of an invalid record has the greatest length, so that its end may be missing.
+bool may_be_cut(std::string_view raw);
+
+// A message that is too long for one row is set aside in several, each with such a cause. Parts count from 1.
+std::string cause_of_part(std::string_view cause, size_t part, size_t parts);
+bool names_a_part(std::string_view cause);
+
 // One row, with the wanted columns of `schema`. Nothing unless `both` has a valid value for each.
 std::optional<Batch> unpack_key(std::string_view both, const Schema& schema,
                                 std::span<const uint32_t> wanted);

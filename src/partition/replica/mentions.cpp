@@ -9,6 +9,7 @@
 #include "expr/json.h"
 #include "format/parse.h"
 #include "format/print.h"
+#include "format/readers/invalid_key.h"
 #include "lsm/rows/keys.h"
 
 namespace millrace::partition {
@@ -62,6 +63,25 @@ std::optional<std::string> as_json(std::string_view raw) {
   } catch (const Error&) {
     return std::nullopt;
   }
+}
+
+// The members that are whole, of a JSON object that is cut short.
+std::optional<std::string> start_as_json(std::string_view raw) {
+  size_t end = 0;
+  int depth = 0;
+  bool in_string = false;
+  for (size_t at = 0; at < raw.size(); ++at) {
+    const char c = raw[at];
+    in_string ^= c == '"';
+    if (in_string) {
+      at += c == '\\' ? 1 : 0;
+    } else if (c == ',' && depth == 1) {
+      end = at;
+    } else {
+      depth += (c == '{' || c == '[') - (c == '}' || c == ']');
+    }
+  }
+  return as_json(std::string(raw.substr(0, end)) + '}');
 }
 
 // If an object gives a column its value, the other members do not matter.
@@ -152,7 +172,10 @@ std::optional<uint32_t> Mentions::place_of(const Batch& key) const {
 }
 
 std::optional<uint32_t> Mentions::key_in(std::string_view raw, std::string_view cause) const {
-  const std::optional<std::string> json = as_json(raw);
+  // The parts of one message lie in different partitions, and must all share one fate.
+  if (format::names_a_part(cause) && keys_.rows > 0) return 0;
+  const bool is_cut = format::may_be_cut(raw);
+  const std::optional<std::string> json = is_cut ? start_as_json(raw) : as_json(raw);
   const std::string words = words_of(json ? *json : raw);
   const std::string quoted = words_of(quoted_in(cause));
   const std::string bytes = bytes_of(raw, cause);
@@ -164,6 +187,8 @@ std::optional<uint32_t> Mentions::key_in(std::string_view raw, std::string_view 
     const std::optional<std::string_view> own = json ? member_of(*json, column.name) : std::nullopt;
     if (own && !is_in_doubt) {
       column.words.find(words_of(*own), keys);
+    } else if (is_cut) {
+      keys.insert(order_.begin(), order_.end());
     } else {
       if (is_in_doubt) column.words.find(words_of(raw), keys);
       column.words.find(words, keys);

@@ -1,5 +1,6 @@
 // Finds erased keys in invalid rows. If a row's key could not be parsed, nothing says for sure whose it is.
 // It then mentions a key if its text has each of the key's values as a field or a word of its own.
+// If that text is not all of its record, the rest may have had any value.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

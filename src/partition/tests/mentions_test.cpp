@@ -5,6 +5,8 @@
 #include <random>
 
 #include "format/parse.h"
+#include "format/readers/invalid_key.h"
+#include "format/record_size.h"
 #include "lsm/rows/keys.h"
 
 namespace millrace::partition {
@@ -57,6 +59,20 @@ TEST(Mentions, AllOfAKeysValuesAreNeeded) {
   const Mentions site = of_key({{TypeId::kText, "north"}, {TypeId::kInteger, "3"}});
   EXPECT_TRUE(site.key_in("3,x,north", ""));
   EXPECT_FALSE(site.key_in("3,x,south", ""));
+}
+
+TEST(Mentions, WhatIsCutOffMayBeAnyKey) {
+  const auto cut = [](std::string start) {
+    return start.append(format::kRecordBytesMax - start.size(), 'x');
+  };
+  const Mentions site = of_key({{TypeId::kText, "north"}, {TypeId::kInteger, "3"}});
+  for (const char* start :
+       {"south,4,", R"({"note": ")", R"({"a": "north", "b": 3, "note": ")", R"({"a": "north", "n": ")",
+        R"({"n": {"b": 4, "c": ")", R"({"n": "\", \"b\": 4, )", R"([{"b": 4}, ")"})
+    EXPECT_TRUE(site.key_in(cut(start), "")) << start;
+  for (const char* start : {R"({"b": 4, "note": ")", R"({"n": ["\\", {}], "a": "south", "b": 3, "note": ")"})
+    EXPECT_FALSE(site.key_in(cut(start), "")) << start;
+  EXPECT_TRUE(site.key_in("xxx", format::cause_of_part("offset 1: too long", 2, 2)));
 }
 
 TEST(Mentions, NoTextAroundAFieldHidesIt) {
