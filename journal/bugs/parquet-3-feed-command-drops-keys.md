@@ -6,4 +6,4 @@ It then took rows of other keys that mentioned the number, and missed a row whos
 The command now follows its cluster's layout whenever input comes, so a pipe that outlasts `upgrade --finalize` does too. That also replaces its own check for Parquet.
 The test is `test_the_feed_command_keeps_an_invalid_rows_key_too` in `tests/erasure/test_copies.py`.
 
-The C++ library still writes layout 7, since the layout belongs to the process, and a program may feed a cluster of the last release too. It sets no invalid rows aside.
+The library and the other commands had [the same fault](clients-write-the-old-layout.md), whose fix has replaced this one.

@@ -1,8 +1,9 @@
 #include "base/layout.h"
 
-#include <atomic>
+#include <utility>
 
 #include "base/error.h"
+#include "base/own_layout.h"
 
 namespace millrace {
 namespace {
@@ -13,13 +14,14 @@ const volatile struct {
   uint32_t layout = 8;
 } kNewest;
 
-std::atomic<uint32_t> active = kOldestLayout;
+std::atomic<uint32_t> of_process = kOldestLayout;
+thread_local constinit std::atomic<uint32_t>* active = &of_process;
 
 }  // namespace
 
 uint32_t newest_layout() { return kNewest.layout; }
 
-uint32_t active_layout() { return active; }
+uint32_t active_layout() { return *active; }
 
 void check_layout(uint32_t layout) {
   if (layout <= newest_layout()) return;
@@ -29,8 +31,12 @@ void check_layout(uint32_t layout) {
 
 void activate_layout(uint32_t layout) {
   check_layout(layout);
-  for (uint32_t known = active; known < layout && !active.compare_exchange_weak(known, layout);) continue;
+  for (uint32_t known = *active; known < layout && !active->compare_exchange_weak(known, layout);) continue;
 }
+
+OwnLayout::Scope::Scope(OwnLayout& layout) : outer_(std::exchange(active, &layout.active_)) {}
+
+OwnLayout::Scope::~Scope() { active = outer_; }
 
 std::string_view release() { return MILLRACE_VERSION; }
 

@@ -695,9 +695,11 @@ Rpc::Body Rpc::open(const Address& from, Bytes bytes, bool is_tagged) {
   if (reply_layout < kOldestLayout)
     throw Error(sqlstate::kProtocolViolation, "release {} does not work with 0.5.0 or earlier", release());
   if (layout > active_layout()) {
-    const bool is_between_nodes =
-        is_tagged && cluster() != 0 && !self().empty() && runtime_.network().credentials(from) == nullptr;
-    is_between_nodes ? activate_layout(layout) : check_layout(layout);
+    // A client hears only from the nodes that it has called. It follows them from their first reply on, or
+    // its requests would lack the newest fields.
+    const bool is_from_own_node =
+        is_tagged && (self().empty() || (cluster() != 0 && runtime_.network().credentials(from) == nullptr));
+    is_from_own_node ? activate_layout(layout) : check_layout(layout);
   }
   return {in.bytes(in.remaining()), layout, reply_layout};
 }

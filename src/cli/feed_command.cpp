@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "base/layout.h"
 #include "catalog/replication/client.h"
 #include "catalog/replication/remote_table.h"
 #include "cli/client.h"
@@ -269,8 +268,6 @@ class Feeder {
       const std::optional<Bytes> data = co_await offload(client_.runtime, Priority::kIntake, read_input);
       if (endless && stream.awaits_checksum()) awaited_checksum_ += client_.runtime.now() - began;
       if (data) {
-        // What is made of the input depends on it, and an upgrade may be finalized while a pipe runs.
-        activate_layout(std::min(table_.cluster_layout(), newest_layout()));
         read_bytes_ += data->size();
         if (endless) take_new_columns(stream);
         co_return *data;

@@ -17,7 +17,7 @@ int print_schema(const ClientOptions& options) {
     throw Error(sqlstate::kUnsupported,
                 "this command is not available until `millrace upgrade --finalize` has been run");
   }
-  activate_layout(state.layout);
+  check_layout(state.layout);
   const query::Script script = query::script_for(state);
   fmt::print("{}", script.sql);
   for (const std::string& doubt : script.doubts) fmt::print(stderr, "millrace: {}\n", doubt);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/own_layout.h"
 #include "catalog/replication/remote_table.h"
 #include "client/rows.h"
 #include "feed/client.h"
@@ -45,9 +46,9 @@ class Feed::Impl {
         name_(std::move(name)),
         runtime_(runtime_options(options_)),
         table_(rpc_, options_.cluster),
-        definition_(runtime_.run(open(table))),
+        definition_(run_to_open(table)),
         rows_(*definition_, options_.zone, options_.repeated_hour),
-        loop_([this] { runtime_.run(); }) {}
+        loop_([this] { run_loop(); }) {}
 
   ~Impl() { runtime_.stop(); }
 
@@ -78,6 +79,16 @@ class Feed::Impl {
   }
 
  private:
+  partition::TablePtr run_to_open(std::string table) {
+    const OwnLayout::Scope scope(layout_);
+    return runtime_.run(open(std::move(table)));
+  }
+
+  void run_loop() {
+    const OwnLayout::Scope scope(layout_);
+    runtime_.run();
+  }
+
   Task<partition::TablePtr> open(std::string table) {
     partition::check_feed_name(name_);
     if (!options_.zone.empty()) format::parse_load_zone(options_.zone);  // Before the feed holds anything.
@@ -138,6 +149,7 @@ class Feed::Impl {
 
   Options options_;
   std::string name_;
+  OwnLayout layout_;
   SystemRuntime runtime_;
   Rpc rpc_{runtime_};
   catalog::RemoteTable table_;

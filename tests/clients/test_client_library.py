@@ -1,25 +1,54 @@
-"""The example, built against an installed copy of the C++ client."""
+"""The example and another program, built against an installed copy of the C++ client."""
 
 import subprocess
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import ROOT, Cluster, eventually
-from harness.meters import StrictMeters
+from harness.erasure import previous_release
+from harness.meters import StrictMeters, at
 
 
 @pytest.fixture(scope="module")
-def example(tmp_path_factory: pytest.TempPathFactory) -> Path:
+def programs(tmp_path_factory: pytest.TempPathFactory) -> Path:
     prefix, build = tmp_path_factory.mktemp("prefix"), tmp_path_factory.mktemp("build")
     commands: list[list[object]] = [
         ["--install", ROOT / "build/release", "--component", "client", "--prefix", prefix],
-        ["-S", ROOT / "examples/feed", "-B", build, "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}",
+        ["-S", ROOT / "tests/clients/library", "-B", build, "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}",
          "-DCMAKE_CXX_COMPILER=clang++-22"],
         ["--build", build]]
     for arguments in commands:
         subprocess.run(["cmake", *map(str, arguments)], check=True)
-    return build / "send_readings"
+    return build
+
+
+@pytest.fixture
+def example(programs: Path) -> Path:
+    return programs / "example/send_readings"
+
+
+class Sender:
+    def __init__(self, process: subprocess.Popen[str]) -> None:
+        assert process.stdin and process.stdout
+        self.requests, self.answers = process.stdin, process.stdout
+
+    def begin(self, meters: StrictMeters, seconds: int) -> None:
+        print(meters.node.address, meters.table, at(seconds), file=self.requests, flush=True)
+
+    def send(self, meters: StrictMeters, seconds: int) -> str:
+        self.begin(meters, seconds)
+        return self.answers.readline()
+
+
+@pytest.fixture
+def sender(programs: Path) -> Iterator[Sender]:
+    with subprocess.Popen(programs / "send_on_request", stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          text=True) as process:
+        yield Sender(process)
+        process.kill()
 
 
 def start(example: Path, meters: StrictMeters, count: int) -> subprocess.Popen[str]:
@@ -49,6 +78,42 @@ def test_a_feed_fails_when_its_table_is_renamed(example: Path, cluster: Cluster)
         finally:
             sender.kill()
     assert f'57P03: table "{meters.table}" was renamed' in output
+
+
+def test_one_program_feeds_clusters_of_two_releases(sender: Sender, shared_cluster: Cluster,
+                                                    make_cluster: Callable[..., Cluster]) -> None:
+    new, old = StrictMeters(shared_cluster[0]), StrictMeters(previous_release(make_cluster())[0])
+    assert [sender.send(meters, seconds) for seconds in (1, 2) for meters in (new, old)] == ["100\n"] * 4
+
+
+def test_a_final_names_a_failed_request_that_progress_had_overtaken(
+        sender: Sender, make_cluster: Callable[..., Cluster]) -> None:
+    """Only a report in the finalized cluster's layout can say that a request has failed."""
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = StrictMeters(cluster[0], partitions=6)
+    placed = meters.node.sql("SELECT partition_id, node FROM millrace.replicas")
+    clocks = {node for partition, node in placed if partition == 0}
+    meters.node = next(node for node in cluster.nodes if node.address in clocks)
+    assert sender.send(meters, 1) == "100\n"
+    others = [node for node in cluster.nodes if node.address not in clocks]
+    for node in others:
+        node.kill()
+
+    def saved() -> int:
+        name = 'millrace_records_total{outcome="saved"}'
+        return sum(node.metric(name) for node in cluster.nodes if node not in others)
+
+    time.sleep(1)  # After such a pause, the clock hears of a request before its rows are sent.
+    before = saved()
+    sender.begin(meters, 12)
+    eventually(lambda: saved() > before)
+    meters.save(feed="north", progress=at(60))
+    assert "unacknowledged" in sender.answers.readline()
+    for node in others:
+        node.start()
+    finals = f"SELECT DISTINCT missing_feeds FROM {meters.view} WHERE window_end = '{at(20)}'"
+    assert eventually(lambda: meters.node.sql(f"{finals} AND window_status = 'final'")) == [("north",)]
 
 
 @pytest.mark.parametrize("columns, message", [

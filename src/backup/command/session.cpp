@@ -10,7 +10,7 @@ constexpr Duration kRetryPause = 200ms;
 
 Task<catalog::State> Session::state() const {
   catalog::State state = or_throw(co_await catalog::fetch_state(rpc, seeds, 10s, {.whole = true}));
-  activate_layout(state.layout);
+  check_layout(state.layout);
   co_return state;
 }
 

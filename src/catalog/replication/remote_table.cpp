@@ -8,7 +8,6 @@ namespace millrace::catalog {
 Task<> RemoteTable::open(std::string name) {
   const State state = co_await fetch_state_for_names(rpc_, seeds_);
   version_ = state.version;
-  layout_ = state.layout;
   table_ = state.stream_table(key_named(state, name));
   if (!table_) throw Error(sqlstate::kUndefinedTable, "stream table \"{}\" does not exist", name);
   tasks_.spawn(follow());
@@ -44,7 +43,6 @@ Task<> RemoteTable::refresh_from_replicas() {
 void RemoteTable::learn(const State& state) {
   if (state.version < version_) return;
   version_ = state.version;
-  layout_ = state.layout;
   if (partition::TablePtr newer = find(state.tables, table_->id)) {
     table_ = std::move(newer);
   } else if (table_->id < state.next_id) {

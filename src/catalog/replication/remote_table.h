@@ -17,7 +17,6 @@ class RemoteTable {
 
   // The newest that was seen, even if the table has been dropped since.
   const partition::TablePtr& definition() const { return table_; }
-  uint32_t cluster_layout() const { return layout_; }
   partition::Router& router() { return router_; }
   // Hears most replicas of a partition, so that no single one can hide a change or delay the answer.
   Task<> refresh_from_replicas();
@@ -33,7 +32,6 @@ class RemoteTable {
   std::vector<Address> seeds_;
   partition::TablePtr table_;
   uint64_t version_ = 0;  // Of the newest catalog that was seen.
-  uint32_t layout_ = 0;
   size_t refreshes_ = 0;
   bool dropped_ = false;
   std::optional<Error> replaced_;  // Another cluster has the addresses.
