@@ -53,6 +53,8 @@ std::optional<Expr> zone_offset_in(const Expr& call, const Expr& time) {
 }  // namespace
 
 std::vector<Expr> witnesses_of_steadiness(const Expr& value, const Expr& time) {
+  // It stays the same while the bucket's local start and the zone's offset do.
+  if (value.is_call("bucket start")) return witnesses_of_steadiness(value.args[1], time);
   std::vector<Expr> witnesses;
   bool has_steps = false;
   for (const Expr* call = &value; *call != time;) {

@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 import math
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from copy import deepcopy
 from dataclasses import replace
@@ -13,12 +13,11 @@ from itertools import count
 
 from .actor import Actor, Run, now_ms
 from .client import Failed, time_of, time_text
-from .grid import CREATE_GRID, DAY_MS, ERASED_FROM, HOUR_MS, TABLES, VIEWS, Grid, Windows
+from .grid import CREATE_GRID, DAY_MS, ERASED_FROM, HOUR_MS, NEW_VIEWS, Grid, Windows
 from .history import GridRead, GridWindow
 
 FIRST = time_of("2015-10-22T00:00Z")   # Europe's clocks go back three days later.
 METERS, FEEDERS, VALUES = 5, 4, 1000
-RELATIONS = [*TABLES, "metered_aside", *(view.name for view in VIEWS)]
 CHANGES = ["advance", "advance", "add_late_record", "send_versions", "update", "delete", "replay", "rewire",
            "move_feeder", "reload_wiring", "erase_past", "erase_meter", "replace_views", "change_retention",
            "back_up"]
@@ -78,11 +77,14 @@ class Clerk(Inspector):
         self.meters = list[int]()
         self.versions = count(1)
         self.sent: list[tuple[str, str]] = []
-        self.told: dict[str, Windows] = {view.name: {} for view in VIEWS}
+        self.told: dict[str, Windows] = defaultdict(dict)
         self.last_made: dict[str, float] = {}
         self.backups: list[tuple[str, Grid]] = []   # Their names, and what a restore of each must give.
         for statement in CREATE_GRID:
             self.insist(statement)
+        for view in [] if run.is_upgrading else NEW_VIEWS:
+            self.insist(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {view.definition()}")
+            self.grid.add_view(view)
         self.make("begin")
 
     def __call__(self) -> None:
@@ -113,12 +115,13 @@ class Clerk(Inspector):
                 if (rows := windows.get(at, [])) != told.get(at, []):
                     self.run.recorder.add(GridWindow(start, end, view, at, rows, change))
         reaches_all = change in ("erase_past", "erase_meter", "change_retention")
-        self.compare(RELATIONS if reaches_all else self.random.sample(RELATIONS, 3), change)
+        relations = self.grid.relations()
+        self.compare(relations if reaches_all else self.random.sample(relations, 3), change)
 
     def conclude(self) -> None:
         """Once the faults are over."""
         self.insist("VACUUM metered", 60)
-        self.compare(RELATIONS, "vacuum")
+        self.compare(self.grid.relations(), "vacuum")
 
     # What the changes share.
 

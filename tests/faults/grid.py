@@ -39,15 +39,19 @@ class GridView:
     source: str = ""    # The view that it is stacked on.
     is_rollup: bool = True
     factor: int = 1
+    picks: bool = False  # In place of a total, it has the meter with the greatest value.
 
     def definition(self) -> str:
         size = f"'1 day', zone => '{self.zone}'" if self.zone else "'1 hour'"
         rows = f"{self.source}, window_start" if self.source else "metered, ts"
         count, value = ("sum(n)", "total") if self.source else ("count(*)", "m.value")
+        total = f"sum({value} * {self.factor})"
+        if self.picks:
+            total = f"max_by({'m.member' if self.source else 'm.id'}, {value})"
         return f"""{self.name} WITH (restate_within = 'forever'
                                      {f", retention = {FOR_LONG}" if self.is_rollup else ""}) AS
             SELECT window_start, window_end, {GROUPS[self.group]} AS member, {count}::bigint AS n,
-                   sum({value} * {self.factor})::bigint AS total
+                   {total}::bigint AS total
             FROM TUMBLE({rows}, {size}) m {JOINS if self.group == "district" else ""} GROUP BY 1, 2, 3"""
 
 
@@ -60,6 +64,9 @@ VIEWS = [GridView("meter_hours", "meter"),
          GridView("district_days", "same", "Europe/Berlin", "district_hours"),
          GridView("priced", "district", is_rollup=False),
          GridView("priced_days", "meter", "Europe/Berlin", is_rollup=False)]
+# The previous release lacks max_by().
+NEW_VIEWS = [GridView("district_peaks", "district", picks=True),
+             GridView("peak_days", "parity", "Europe/Berlin", "meter_hours", picks=True)]
 # Their values are a meter's reading, a meter's feeder, and a feeder's district.
 TABLES = {"metered": "event_time = 'ts', partitions = 3, feed_timeout = 'never'",
           "wiring": "valid_from = 'ts', colocate_with = 'metered'", "districts": "valid_from = 'ts'"}
@@ -83,6 +90,12 @@ class Grid:
         self.expiring_before = 0   # Records before it may go at any moment.
         self.views = {view.name: view for view in VIEWS}
         self.windows: dict[str, Windows] = {view.name: {} for view in VIEWS}
+
+    def add_view(self, view: GridView) -> None:
+        self.views[view.name], self.windows[view.name] = view, {}
+
+    def relations(self) -> list[str]:
+        return [*TABLES, "metered_aside", *self.views]
 
     def put(self, table: str, key: int, ts: int, value: int) -> None:
         if table not in ERASED_FROM or ts >= self.erased_before[key]:
@@ -116,16 +129,16 @@ class Grid:
 
     def recompute(self) -> None:
         for view in self.views.values():
-            sums: dict[tuple[int, int], list[int]] = defaultdict(lambda: [0, 0])
+            groups: dict[tuple[int, int], list[tuple[int, int, int]]] = defaultdict(list)
             for ts, key, count, total in self._input(view):
                 if (member := self._member(view, key, ts)) is not None:
-                    group = sums[window_of(ts, view.zone)[1], member]
-                    group[0] += count
-                    group[1] += total * view.factor
+                    groups[window_of(ts, view.zone)[1], member].append((total, key, count))
             windows = {end: rows for end, rows in self.windows[view.name].items() if self._stays(view, end)}
-            for (end, member), group in sorted(sums.items()):
+            for (end, member), group in sorted(groups.items()):
                 if not self._stays(view, end):
-                    windows.setdefault(end, []).append([member, *group])
+                    totals, _, counts = zip(*group)
+                    total = max(group)[1] if view.picks else sum(totals) * view.factor
+                    windows.setdefault(end, []).append([member, sum(counts), total])
             self.windows[view.name] = windows
 
     def _stays(self, view: GridView, end: int) -> bool:

@@ -7,7 +7,7 @@ from functools import partial
 from typing import Any
 
 from .actor import Run
-from .clerk import FIRST, RELATIONS, Clerk, Inspector
+from .clerk import FIRST, Clerk, Inspector
 from .client import time_of, time_text
 from .history import Delivery, GridFollower
 from .readers import Listener
@@ -59,4 +59,4 @@ def inspect_restored(clerk: Clerk, elsewhere: Run) -> None:
         raise RuntimeError("a restore failed without a fault")
     grid.expire(inspector.retained_from())
     grid.recompute()
-    inspector.compare(RELATIONS, "restore")
+    inspector.compare(grid.relations(), "restore")

@@ -91,6 +91,14 @@ Timestamp Zone::instant(LocalTimestamp time) const {
       checked_micros(Int128{absl::ToUnixMicros(second)} + floor_modulo(micros(time), kMicrosPerSecond)));
 }
 
+Timestamp Zone::first_instant(LocalTimestamp time) const {
+  if (steady_offset(micros(time))) return instant(time);
+  const auto found = rules_.At(absl::CivilSecond(kEpochDay) + floor_divide(micros(time), kMicrosPerSecond));
+  if (found.kind == absl::TimeZone::TimeInfo::SKIPPED) return timestamp(absl::ToUnixMicros(found.trans));
+  return timestamp(
+      checked_micros(Int128{absl::ToUnixMicros(found.pre)} + floor_modulo(micros(time), kMicrosPerSecond)));
+}
+
 SessionZone::SessionZone(std::string_view name)
     : Zone(name), label_(format::fixed_zone_label(name, rules())) {}
 

@@ -63,6 +63,8 @@ class Zone {
   }
   // A skipped time takes the offset before the change, and a repeated one the offset after it.
   Timestamp instant(LocalTimestamp time) const;
+  // When the clocks first show that time, or jump past it.
+  Timestamp first_instant(LocalTimestamp time) const;
 
  private:
   // The offset, if it does not change within a day of the day that holds `micros`.

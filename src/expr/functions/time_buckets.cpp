@@ -64,12 +64,21 @@ Expr time_bucket(Expr width, Expr time, std::span<const Expr> more) {
   return call("+", {buckets_of(std::move(width), std::move(earlier), std::move(origin)), more[0]});
 }
 
+// When the bucket that holds `time` began, given its local start. If the clocks show that twice, each pass
+// has its own bucket, but a day stays whole.
+Timestamp start_in_zone(const Zone& zone, LocalTimestamp start, Timestamp time, Interval width) {
+  const Timestamp first = zone.first_instant(start);
+  if (interval_span(width) >= kMicrosPerDay) return first;
+  const Timestamp last = zone.instant(start);
+  return last != first && last <= time && zone.local(last) == start ? last : first;
+}
+
 Expr in_zone(Args args, const Context&) {
   refuse_until_finalized("time_bucket");
   const auto converted = [&](Expr time) { return call("timezone", moved(duplicate(args[2]), time)); };
   if (args.size() > 3 && args[3].type == kTimestamp) args[3] = converted(std::move(args[3]));
-  return converted(
-      time_bucket(std::move(args[0]), converted(std::move(args[1])), std::span(args).subspan(3)));
+  Expr start = time_bucket(duplicate(args[0]), converted(duplicate(args[1])), std::span(args).subspan(3));
+  return call("bucket start", moved(args[2], start, args[1], args[0]));
 }
 
 template <class T>
@@ -92,6 +101,7 @@ void add_time_buckets(Registry& registry) {
   using enum TypeId;
   define(registry, "bucket of", bucket);
   define(registry, "whole days", whole_days);
+  take_zone_argument(define(registry, "bucket start", start_in_zone), 0);
   const auto plain = [](Args args, const Context&) {
     refuse_until_finalized("time_bucket");
     return time_bucket(std::move(args[0]), std::move(args[1]), std::span(args).subspan(2));

@@ -5,6 +5,7 @@
 #include "query/bind/column_rules.h"
 #include "query/bind/level.h"
 #include "query/bind/names.h"
+#include "query/bind/printed_arrays.h"
 #include "query/bind/subscription_filter.h"
 #include "query/parse/errors.h"
 
@@ -84,6 +85,7 @@ Query bind_query(Binder& binder, const Node& select) {
   refuse_if(!is(&select, PG_QUERY__NODE__NODE_SELECT_STMT), "anything but SELECT here");
   Query query = bind_select(binder, nullptr, *select.select_stmt).close();
   binder.infer_parameters(query.plan);
+  check_printed_arrays(query.plan);
   if (binder.subscribes) check_subscriptions(query.plan, true);
   return query;
 }
@@ -118,6 +120,7 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
     whole.values[columns[i]] = expr::assign(std::move(rows.values[i]), defaults[i].type, storing);
   rows.plan.add(std::move(whole));
   binder.infer_parameters(rows.plan);
+  check_printed_arrays(rows.plan);
   if (binder.subscribes) check_subscriptions(rows.plan, false);
   return std::move(rows.plan);
 }

@@ -100,7 +100,8 @@ class Tracer {
       follow(*recursion->start, {column});
       follow(*recursion->step, {column});
     } else if (const auto* latest = std::get_if<LatestRows>(&source)) {
-      follow(*recursions_.at(latest->number), column);
+      // The plan may be just a step.
+      if (recursions_.contains(latest->number)) follow(*recursions_.at(latest->number), column);
     } else if (const auto* shared = std::get_if<Shared>(&source)) {
       if (!shared_columns_.emplace(shared->number, column).second) return;
       // It is the copy that for_each_source() has made for this plan alone.

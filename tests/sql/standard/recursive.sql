@@ -26,6 +26,13 @@ WITH RECURSIVE endless (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM endless) SEL
 > 2
 > 4
 > 6
+-- A correlated subquery reads its input only a little ahead: the step from 100 would fail.
+WITH RECURSIVE endless (n) AS (SELECT 1 UNION ALL SELECT n + 1 + 0 / (100 - n) FROM endless)
+  SELECT n, (SELECT max(kw) FROM loads WHERE id = n AND kw > n) FROM endless LIMIT 4;
+> 1 | 10
+> 2 | 20
+> 3 | 30
+> 4 | 40
 SELECT id, (WITH RECURSIVE up AS (SELECT l.id AS node UNION SELECT parent FROM up JOIN lines ON child = node) SELECT count(*) FROM up)
   FROM loads l ORDER BY id;
 > 1 | 1

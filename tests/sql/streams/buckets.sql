@@ -18,6 +18,13 @@ SELECT time_bucket('1 month 1 day', now());
 > ERROR 0A000: month intervals cannot have day or time component
 SELECT time_bucket('1 hour', current_date);
 > ERROR 0A000: the buckets of dates must be whole days long
+-- No bucket starts after its time. Each pass of a repeated hour has its own, but a day whose midnight is repeated stays whole.
+SELECT time_bucket('15 minutes', ts, 'Europe/Berlin'), time_bucket('40 minutes', ts, 'Europe/Berlin', timestamptz '2026-01-01 00:30+01'),
+  time_bucket('1 day', ts, 'Atlantic/Azores')
+  FROM (VALUES (timestamptz '2026-03-29 01:05Z'), ('2026-10-25 00:35Z'), ('2026-10-25 01:35Z')) times (ts);
+> 2026-03-29 01:00:00+00 | 2026-03-29 01:00:00+00 | 2026-03-29 01:00:00+00
+> 2026-10-25 00:30:00+00 | 2026-10-25 00:30:00+00 | 2026-10-25 00:00:00+00
+> 2026-10-25 01:30:00+00 | 2026-10-25 01:30:00+00 | 2026-10-25 00:00:00+00
 -- Without a zone it goes by UTC, whatever the session's.
 SET TimeZone = 'Asia/Tokyo';
 > SET

@@ -2,6 +2,13 @@
 CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', partitions = 1);
 > CREATE TABLE
 
+-- As text, {10} would come before {9}.
+SELECT id FROM t GROUP BY id ORDER BY percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY id);
+> ERROR 0A000: sorting or aggregating an array of percentiles, or putting it into jsonb, is not supported
+WITH p AS MATERIALIZED (SELECT percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY id) AS ids FROM t GROUP BY ts) SELECT max(ids) FROM p;
+> ERROR 0A000: sorting or aggregating an array of percentiles, or putting it into jsonb, is not supported
+SELECT jsonb_build_object('ids', (SELECT percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY id) FROM t));
+> ERROR 0A000: sorting or aggregating an array of percentiles, or putting it into jsonb, is not supported
 CREATE MATERIALIZED VIEW v AS SELECT window_end, id FROM TUMBLE(t, ts, '1 day') GROUP BY 1, ROLLUP (id);
 > ERROR 0A000: GROUPING SETS, ROLLUP, CUBE or GROUPING in a materialized view is not supported
 SELECT 7, id FROM t GROUP BY ROLLUP (1, 2);

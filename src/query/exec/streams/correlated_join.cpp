@@ -22,6 +22,8 @@ constexpr size_t kFewTuples = 2;
 // The input is read ahead until so many tuples await an answer: at first none, for the sake of a LIMIT, then
 // few enough that a scan can seek them, and then more, so that a large table is scanned less often.
 constexpr std::array<size_t, 4> kTuplesAtOnce = {0, 1 << 15, 1 << 17, 1 << 18};
+// The batches of input that are read ahead are limited too, since a recursion may give its rows one by one.
+constexpr std::array<size_t, 4> kBatchesAtOnce = {1, 1 << 4, 1 << 10, 1 << 14};
 
 // Equal values can give different answers: a month and 30 days do, added to a date.
 Expr as_written(const Expr& value) {
@@ -145,14 +147,15 @@ class CorrelatedJoin : public Stream {
   Task<> take_input() {
     if (holding_.bytes() > run_.memory->limit_bytes() / 4) forget();
     const size_t bytes_before = remembered_bytes();
-    const size_t wanted = reads_ahead_ ? kTuplesAtOnce[std::min(passes_, kTuplesAtOnce.size() - 1)] : 0;
+    const size_t pass = reads_ahead_ ? std::min(passes_, kTuplesAtOnce.size() - 1) : 0;
     BatchBuilder asked(value_types_);
     read_ahead_.set(0);
     while (std::optional<Batch> left = co_await next_input()) {
       left->columns.push_back(co_await number_rows(*left, asked));
       read_ahead_.set(read_ahead_.bytes() + left->memory_bytes());
       numbered_.push_back(std::move(*left));
-      if (asked.size() == 0 || asked.size() >= wanted ||
+      if (asked.size() == 0 || asked.size() >= kTuplesAtOnce[pass] ||
+          numbered_.size() >= kBatchesAtOnce[pass] ||
           read_ahead_.bytes() + 4 * asked.memory_bytes() > run_.memory->work_bytes() / 4)
         break;
     }
