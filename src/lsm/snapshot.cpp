@@ -1,6 +1,5 @@
 #include "lsm/snapshot.h"
 
-#include "lsm/hidden_rows.h"
 #include "lsm/parts.h"
 #include "lsm/read/block_filter.h"
 #include "lsm/read/snapshot_state.h"
@@ -330,6 +329,15 @@ class ComponentCursor final : public SievingCursor {
   size_t blocks_read_ = 0;  // Of this page.
   std::map<uint32_t, size_t> reads_by_column_;
 };
+
+// Whether ScanSpec::after may be used. It says nothing of earlier rows.
+bool is_in_memory_after(const Snapshot& snapshot, Position position, TimeRange time) {
+  const Snapshot::State& state = snapshot.state();
+  return position >= state.positions_known_after &&
+         std::ranges::none_of(*state.components, [&](const ComponentPtr& component) {
+           return component->info.last_position > position && component->info.extent.overlaps(time);
+         });
+}
 
 }  // namespace
 

@@ -18,12 +18,13 @@ LoadMeter::Totals totals_of(Storage& node) {
   const auto used_by = [&](std::string_view work) {
     return Duration(metrics[fmt::format("cpu_micros_total{{work=\"{}\"}}", work)]);
   };
-  LoadMeter::Totals totals{.loop = used_by("loop"),
-                           .loop_waiting = Duration(metrics["loop_waiting_micros_total"]),
-                           .writes = used_by("intake") + used_by("flush") + used_by("merge"),
-                           .views = used_by("pane") + used_by("revision"),
-                           .records_saved = metrics[R"(records_total{outcome="saved"})"],
-                           .records_scanned = metrics["window_records_scanned_total"]};
+  LoadMeter::Totals totals{
+      .loop = used_by("loop"),
+      .loop_waiting = Duration(metrics["loop_waiting_micros_total"]),
+      .writes = used_by("intake") + used_by("flush") + used_by("merge"),
+      .views = used_by("pane") + used_by("revision") + Duration(metrics["window_background_micros_total"]),
+      .records_saved = metrics[R"(records_total{outcome="saved"})"],
+      .records_scanned = metrics["window_records_scanned_total"]};
   for (const consensus::GroupId id : node.groups.awake_groups())
     totals.applied_bytes[id] = node.groups.find(id)->applied_bytes();
   return totals;

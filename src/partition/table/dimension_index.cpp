@@ -219,16 +219,6 @@ DimensionIndex::DimensionIndex(BasePtr base, Layers layers)
   for (const auto& layer : layers_) layer->flag_in(base_);
 }
 
-bool DimensionIndex::add_series_changed(const DimensionIndex& other, std::vector<Batch>& series) const {
-  if (base_ != other.base_) return false;
-  const size_t shared = std::ranges::mismatch(layers_, other.layers_).in1 - layers_.begin();
-  for (const Layers* layers : {&layers_, &other.layers_}) {
-    for (const auto& layer : std::span(*layers).subspan(shared))
-      series.push_back(series_of(layer->rows, base_->rows.key()));
-  }
-  return true;
-}
-
 const std::vector<uint32_t>& DimensionIndex::key() const { return base_->rows.key(); }
 
 size_t DimensionIndex::places() const { return base_->rows.id_end() + rows_of(layers_); }

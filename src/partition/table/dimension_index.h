@@ -33,8 +33,6 @@ class DimensionIndex final : public Dimension {
 
   Batch as_of(const Batch& keys, const Column& times,
               std::span<const DimensionColumn> columns) const override;
-  // Adds the series in which the two may differ, among others. False if they have different bases.
-  bool add_series_changed(const DimensionIndex& other, std::vector<Batch>& series) const;
 
   // For a walk over every row that as_of() may give, and over some that were deleted or replaced. A call
   // reads up to `count` places, and moves `place` past them. Most rows come in order of their series' hash.

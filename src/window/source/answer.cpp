@@ -191,6 +191,10 @@ class Answer {
   bool bring_up(const Set& set, const Part& base, TimeRange time, bool takes_removals) {
     if (*base.origin == *origin_) return true;
     if (!base.origin->leads_to(*origin_, time)) return false;
+    // The base would give the merger an erased key, perhaps after that has been purged there.
+    takes_removals &= std::ranges::all_of(views_, [&](const Snapshot& view) {
+      return view.header.erasures.last_rule <= base.origin->cut.at(view.partition).index;
+    });
     const auto changes = changes_since(set, Standing::of_open({{OpenPanes{time, base.origin->cut}}}, views_));
     if (changes->marked.overlaps(time) || (!takes_removals && changes->removed_times.overlaps(time)))
       return false;

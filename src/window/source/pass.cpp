@@ -78,11 +78,18 @@ class Job {
                            return opened;
                          });
     const size_t step_bytes = std::min(kStepBytes, memory.limit_bytes / 16) / (is_limited_ ? 1 : 32);
+    Duration counted{};
     for (bool has_more = true; has_more;) {
       const std::shared_ptr<void> room = co_await room_to_grow(*scan, reserved, step_bytes);
+      const Priority step_priority = priority();
       const auto step = [scan, step_bytes] { return scan->step(step_bytes); };
-      has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, priority(), step)
+      has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, step_priority, step)
                                        : context_.slow_work->run(pace_.priority, step));
+      // The node's load has to count it, though it ran with the queries.
+      const Duration used = scan->processor_time() - counted;
+      counted += used;
+      if (pace_.priority != Priority::kScan && step_priority == Priority::kScan)
+        context_.runtime.metrics()["window_background_micros_total"] += used.count();
       note_time(*scan);
       if (is_limited_ && has_more) watch_costs(*scan);
       keep_in_bounds(*scan, reserved);

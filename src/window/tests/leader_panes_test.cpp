@@ -4,6 +4,7 @@
 #include "lsm/rows/keys.h"
 #include "partition/clock/client.h"
 #include "partition/host/hosted_table.h"
+#include "partition/routing/erasure.h"
 #include "window/sharing/sharing.h"
 #include "window/tests/cluster.h"
 
@@ -325,6 +326,24 @@ TEST_F(LeaderPanes, WaitForAShardThatLagsBehindTheSeal) {
   Merger successor{{1, 2}};
   follow(successor, marks.seal());
   EXPECT_EQ(scanned() - later, count_before(marks.seal())) << "they go once all have them";
+}
+
+TEST_F(LeaderPanes, GiveAShardThatLagsNoErasedRecord) {
+  form_with_set();
+  std::vector<Merger> mergers = mergers_of(2);
+  write_within({kBegin, kBegin + 10s}, 50);
+  move_seal_to(kBegin + 10s);
+  follow(mergers[0], marks.seal());
+  const Timestamp now = world->wall_time();
+  const partition::ErasureCommand::Erase erase{
+      lsm::project(batch_of(std::span(records).first(10)), Rows{0}), now, now, {0}};
+  for (const partition::PartitionId id : table->partition_ids())
+    world->run(partition::send(*router, {table->id, id, erase}));
+  records.erase(records.begin(), records.begin() + 10);
+  world->run_for(20s);
+  const Found found = ask_all(request_of(mergers[1], {.range = {kBegin, marks.seal()}}));
+  EXPECT_THAT(found.changes.removed, testing::IsEmpty());
+  expect_all_records(mergers[1]);
 }
 
 TEST_F(LeaderPanes, OfDifferentSetsShareAScanIfTheirPullsComeTogether) {
