@@ -6,3 +6,4 @@
 - **Fix.** See [catching up](../catching-up.md), which also says what is left.
 - **Cost.** A set whose finals lag by 20 s has no revisions, where that was a minute. Sealed panes may wait three minutes for a shard. Nodes of a table with views shed leaders at most every three minutes.
 - **Test.** `Slowdown.LeavesNoWorkBehind`, with its control, and `src/window/tests/leader_panes_test.cpp`.
+- **Since.** Leaders [keep no panes](../leaders-without-panes.md), so a move has nothing read again. [The same slowdown](../bases-and-deltas-on-a-leader.md#twelve-nodes-that-lose-their-processors) now leaves each record scanned once.

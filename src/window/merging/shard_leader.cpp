@@ -21,6 +21,8 @@ constexpr size_t kWindowVersionBytesMax = size_t{64} << 20;
 // With more, a final takes a second and a pane nears the limit of a message, so the table asks for more
 // shards.
 constexpr size_t kShardGroupsMax = 4'000'000;
+// New shards add to the work for a while, so a table whose finals are later than this does not ask for them.
+constexpr Duration kSplitsWithin = 5s;
 // What a group takes while a window is assembled, beside its sums: if it gives a row, and if it seldom does.
 constexpr size_t kRowBytes = 88;
 constexpr size_t kTestedRowBytes = 16;
@@ -373,7 +375,8 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
   if (pulled && pulled->missing.empty() && pulled->is_consistent) co_await settle_removals(round, pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
-  const bool is_idle = !round.is_local && sets_.size() <= kPolledSetsMax &&
+  const bool is_idle =
+      !round.is_local && sets_.size() <= kPolledSetsMax &&
       std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty() && edit.deltas.empty(); });
   std::optional<Timestamp> through;
   std::vector<Task<>> tasks;
@@ -482,9 +485,9 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   }
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes());
   const Panes& panes = *set.holding.panes;
-  if (panes.keys.rows > kShardGroupsMax ||
-      (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4))
-    listener_.on_short_of_memory();
+  const bool is_large = panes.keys.rows > kShardGroupsMax ||
+                        (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4);
+  if (is_large && finals_behind() < kSplitsWithin) listener_.on_short_of_memory();
   if (set.charge.is_excessive() && !panes.list.empty()) shed(set, kind);
 }
 
@@ -614,7 +617,8 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
   for (const auto& [binding, outlet] : due) {
     const Duration period = binding->view->revise_every();
     const Duration step = std::min(period, is_idle && changed.empty() ? cadence.idle_period() : kLivePaneMax);
-    outlet->revise_at = cadence.after(due_at, changed.contains(binding->view->id()) ? period : step, step);
+    const Duration wait = changed.contains(binding->view->id()) ? period : std::min<Duration>(step, 1s);
+    outlet->revise_at = cadence.after(due_at, wait, step);
     // Revisions that the shards make at different moments would never agree.
     if (has_moves && changed.contains(binding->view->id()))
       outlet->revise_at = cadence.after(due_at, step, period);

@@ -12,8 +12,9 @@ class ScanQueue {
  public:
   enum class Urgency : uint8_t {
     kFinals,  // Or a reader of the mergers' panes.
-    // Of time that is still open. While there is time to spare, they run one at a time, on half of the
-    // background workers. Otherwise they run as finals do, but give way to those.
+    // Of time that is still open. A table's run one at a time, in the order in which they came: on half of
+    // the background workers while there is time to spare, and otherwise as finals do, but giving way to
+    // those.
     kBases,
     kRevisions,
     // A few run at a time, on the background workers. The system gives those a quarter of a busy processor.
@@ -52,7 +53,7 @@ class ScanQueue {
   Growth growth_;
   Turns history_;
   Turns history_apart_;
-  Turns leisure_;
+  std::map<partition::TableId, Turns> bases_;
   Instant hurries_until_;                 // Bases have lately been too slow at leisure.
   std::list<std::weak_ptr<Batch>> open_;  // Those that others may still join.
   size_t finals_running_ = 0;
