@@ -69,7 +69,7 @@ Twelve nodes shared three cores under 1,200 views, and eight of them had one cor
 | | 0.5.1 | now | now, not slowed |
 |---|--:|--:|--:|
 | The latest final | 37 s | 14 s | 1.1 s |
-| Scans of each record, from 45 s to 140 s | 3.0 | 0.94 | 0.95 |
+| Scans of each record, from 45 s to 140 s | 3.0 | 0.94 | 0.96 |
 | Views' processor time for a record, in all | 8.4 µs | 4.0 µs | 2.6 µs |
 | Cores at 40 s | 1.0 | 1.3 | 1.1 |
 | Cores at 120 s and 130 s | 2.0 and 2.6 | 1.9 and 1.7 | 1.4 and 1.3 |
