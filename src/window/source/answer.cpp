@@ -21,6 +21,7 @@ TimeRange widened_to_edges(const PaneSet& set, TimeRange time) {
 // Also at each multiple of kLivePaneMax, and wherever `standing` changes.
 Cuts open_cuts(const PaneSet& set, TimeRange range, const Standing& standing = {}) {
   std::vector<Timestamp> ends;
+  ends.reserve(standing.pieces.size());
   for (const Standing::Piece& piece : standing.pieces) ends.push_back(piece.end);
   return [cuts = cuts_for(set, range, {{range.begin, range.end + kLivePaneMax}}), ends](Timestamp time) {
     TimeRange pane = cuts(time);

@@ -206,6 +206,7 @@ class LeaderPanes : public ClusterTest {
 
   static std::vector<Merger> mergers_of(uint32_t count) {
     std::vector<Merger> mergers;
+    mergers.reserve(count);
     for (uint32_t index = 0; index < count; ++index) mergers.push_back({{index, count}});
     return mergers;
   }
