@@ -376,8 +376,8 @@ class PullPlanner {
   Instant revises_from_;
   Instant together_until_;
   Timestamp raised_mark_ = kBeginningOfTime;  // See note_whole_tail().
-  bool is_busy_ = false;  // Whether any set is.
-  Instant slow_tails_until_;                   // A tail has lately taken long.
+  bool is_busy_ = false;                      // Whether any set is.
+  Instant slow_tails_until_;                  // A tail has lately taken long.
   uint32_t to_purge_ = 0;
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.

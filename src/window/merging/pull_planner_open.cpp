@@ -79,10 +79,10 @@ void PullPlanner::note_records(Progress& progress, std::span<const PackedPane> p
 
 // However far the slices lag. A tail would then be long, and hold them up even more.
 bool PullPlanner::expects_busy_slice(const Progress& progress, const Moment& moment) const {
-  const bool is_due = progress.open.end() < read_mark(moment) && read_mark(moment) > moment.clock.marks.seal() &&
-                      moment.now >= progress.slices_from;
+  const bool is_due = progress.open.end() < read_mark(moment) &&
+                      read_mark(moment) > moment.clock.marks.seal() && moment.now >= progress.slices_from;
   return is_busy_ && (progress.reading || is_due ||
-                       moment.now < progress.slice_at.value_or(progress.started_at) + kSliceGapMax);
+                      moment.now < progress.slice_at.value_or(progress.started_at) + kSliceGapMax);
 }
 
 std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& round, TimeRange slice,
@@ -173,7 +173,8 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
   const auto consider = [&next](Refresh other) { next = other.at < next.at ? other : next; };
   const Awaited& other = progress.is_sealing() ? progress.updating : progress.reading;
   if (other) consider({.at = std::max(probe_at, other.since + kStuckAfter), .is_probe = true});
-  if (!progress.updating && progress.sealed_through != kBeginningOfTime && !progress.is_seal_due(marks.seal()))
+  if (!progress.updating && progress.sealed_through != kBeginningOfTime &&
+      !progress.is_seal_due(marks.seal()))
     consider({progress.refresh_at});
   if (progress.is_sealing() || !can_have_tail) return next;
 

@@ -375,7 +375,8 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
   if (pulled && pulled->missing.empty() && pulled->is_consistent) co_await settle_removals(round, pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
-  const bool is_idle = !round.is_local && sets_.size() <= kPolledSetsMax &&
+  const bool is_idle =
+      !round.is_local && sets_.size() <= kPolledSetsMax &&
       std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty() && edit.deltas.empty(); });
   std::optional<Timestamp> through;
   std::vector<Task<>> tasks;
