@@ -1,6 +1,7 @@
-# A subscriber may be told to remove a row that it never had
+# A subscriber was told to remove a row that it never had
 
-- **Found by** `LatePanesBySeed.ReadsAndSubscribersAgreeWithTheModel/26`, on one commit. Other timings have not shown it again.
-- **How it showed.** Under `emit=changes`, a restatement removed two groups that the subscriber did not hold. Its rows were right at the end.
-- **Cause, as far as we traced it.** After a failover its node read the window, which already had the next restatement, and sent the difference. Then that restatement's own rows came. They removed groups that had existed only in between.
-- **State.** Nothing was changed. A removal may come once more, and removing a missing row does no harm. But `Told::take` excuses that only after a whole message, so the check can fail again.
+- **Found by** `LatePanesBySeed.ReadsAndSubscribersAgreeWithTheModel/26` on one commit, and by seeds 25, 31 and 49 on others.
+- **How it showed.** Under `emit=changes`, a restatement removed groups that the subscriber did not hold. Its rows were right throughout.
+- **Cause.** Its node read the window, which already had the next restatement, and sent the difference. Then that restatement's own rows came. They removed groups that had existed only in between.
+- **Fix.** The first row changes after such a difference leave out the groups that the subscriber's version lacks. After a whole window, or if the node has dropped that version for lack of memory, a removal may still come once more.
+- **Test.** Those seeds, of which 25 and 49 failed just before the fix. None aims at it.

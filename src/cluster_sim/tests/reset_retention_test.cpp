@@ -27,14 +27,16 @@ TEST_F(ResetRetention, AReadThatPatchesSavedWindowsGoesOnFromTheRecords) {
       return "SELECT sum(n) FROM v";
     });
   }
-  for (int round = 0; round < 12; ++round) {
+  for (int round = 0; round < 4; ++round) {
     sql("ALTER MATERIALIZED VIEW v SET (retention = '10 years')");
-    world.run_for(6s);
+    // The readers are then amid their patching, since each has several stretches to patch.
+    const auto patched = [&] { return nodes.counters()["window_patched_reads_total"]; };
+    for (const int64_t had = patched(); patched() == had; world.run_for(20ms))
+      ASSERT_LT(world.elapsed(), 5min);
     sql("ALTER MATERIALIZED VIEW v RESET (retention)");
     const int before = reads;
     ASSERT_TRUE(world.run_until([&] { return reads >= before + 8; }, 60s));
   }
-  EXPECT_GT(nodes.counters()["window_patched_reads_total"], 0);
 }
 
 }  // namespace

@@ -54,31 +54,53 @@ TEST_F(Savers, ANewRollupJoinsADimensionThatNoViewJoinedWhenALateRecordCame) {
   EXPECT_EQ(sql("SELECT x FROM joining"), Numbers{14});
 }
 
-TEST_F(Savers, NoneGetsTwoBatchesAheadOfAnother) {
-  std::map<std::string, uint32_t> saved{{"a", 0}, {"b", 0}, {"c", 0}, {"d", 0}};
-  for (const std::string& view : std::views::keys(saved)) create_rollup(view, "r, ts, '10 seconds'");
-  world.run_for(5s);
-  world.conditions = kSlow;
-  keep_running([] { return "UPDATE r SET kwh = kwh + 1"; });
-  // As for one VACUUM after another.
-  for (auto& [view, restated] : saved) {
-    restated = mark_of(view).saved.restated;
-    nodes.spawn(0, [node = nodes.node(0), saved_in = mark_of(view).saved_in] {
-      return window::await_rewriting(node->router, node->catalog, saved_in, {.saved = UINT32_MAX});
-    });
-  }
-  std::string turns;
-  for (; turns.size() < 3 * saved.size(); world.run_for(100ms)) {
-    ASSERT_LT(world.elapsed(), 10min);
+class BusySavers : public Savers {
+ protected:
+  static constexpr size_t kSavers = 4;
+
+  // The order in which four roll-ups end their batches, while such statements keep changing the records.
+  std::string order_of_batches(std::function<std::string()> change) {
+    std::map<std::string, uint32_t> saved{{"a", 0}, {"b", 0}, {"c", 0}, {"d", 0}};
+    for (const std::string& view : std::views::keys(saved)) create_rollup(view, "r, ts, '10 seconds'");
+    world.run_for(5s);
+    world.conditions = kSlow;
+    keep_running(std::move(change));
+    // As for one VACUUM after another.
     for (auto& [view, restated] : saved) {
-      if (const uint32_t now = mark_of(view).saved.restated; std::exchange(restated, now) < now)
-        turns += view;
+      restated = mark_of(view).saved.restated;
+      nodes.spawn(0, [node = nodes.node(0), saved_in = mark_of(view).saved_in] {
+        return window::await_rewriting(node->router, node->catalog, saved_in, {.saved = UINT32_MAX});
+      });
     }
+    std::string order;
+    for (; order.size() < 3 * kSavers && world.elapsed() < 10min; world.run_for(100ms)) {
+      for (auto& [view, restated] : saved) {
+        if (const uint32_t now = mark_of(view).saved.restated; std::exchange(restated, now) < now)
+          order += view;
+      }
+    }
+    EXPECT_GE(order.size(), 3 * kSavers);
+    return order;
   }
+};
+
+// A batch that patches one window takes one turn. One that waits for a scan would give up its place.
+TEST_F(BusySavers, NoneHasTwoTurnsWhileAnotherWaits) {
+  const std::string turns = order_of_batches(
+      [meter = 2]() mutable { return fmt::format("INSERT INTO r VALUES ({}, {}, 1)", ++meter, at(1)); });
+  for (size_t first = 0; first + kSavers <= turns.size(); ++first) {
+    const std::string round = turns.substr(first, kSavers);
+    ASSERT_EQ(std::set(round.begin(), round.end()).size(), kSavers) << turns;
+  }
+}
+
+// These take several turns and a scan, so within a round they may end in any order.
+TEST_F(BusySavers, NoneGetsTwoBatchesAheadOfAnother) {
+  const std::string order = order_of_batches([] { return "UPDATE r SET kwh = kwh + 1"; });
   std::map<char, int> batches{{'a', 0}, {'b', 0}, {'c', 0}, {'d', 0}};
-  for (const char view : turns) {
+  for (const char view : order) {
     const int count = ++batches[view];
-    ASSERT_LE(count, std::ranges::min(std::views::values(batches)) + 1) << turns;
+    ASSERT_LE(count, std::ranges::min(std::views::values(batches)) + 1) << order;
   }
 }
 
