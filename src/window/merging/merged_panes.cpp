@@ -143,7 +143,7 @@ SharedPanes MergedPanes::take_in_changes(Edit& edit, bool& may_renumber) {
   for (Removal& removal : edit.removals)
     removal.removed.changes = removal.stretch.begin < sealed ? change_count : change_count + 1;
   for (PackedPane& pane : edit.added) {
-    if (!edit.read_again.empty()) pane.changes = change_count;
+    if (edit.read_again.overlaps(pane.range)) pane.changes = change_count;
   }
 
   SharedPanes unpatched;

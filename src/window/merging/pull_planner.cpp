@@ -239,6 +239,7 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
   Effects effects;
   is_asked_ = false;
   if (moment.clock.version == 0) return effects;
+  follow_erasures(moment);
   unavailable_since_ = moment.clock.unavailable.empty()
                            ? std::nullopt
                            : std::optional(unavailable_since_.value_or(moment.now));
@@ -408,8 +409,7 @@ void PullPlanner::start_round(Round::Kind kind, Lane lane, Pull pull, const Mome
   last_round_ = next_round();
   pull.terms.is_apart = is_slow(pull.sets[0].set->id);
   pull.terms.together |= moment.now < together_until_;
-  lane_of(effects.rounds.emplace_back(last_round_, kind, lane, moment.now, std::move(pull),
-                                      last_erasure(moment.clock.marks)))
+  lane_of(effects.rounds.emplace_back(last_round_, kind, lane, moment.now, std::move(pull), last_erasure_))
       .is_busy = true;
 }
 
@@ -468,6 +468,7 @@ std::optional<Edit> PullPlanner::absorb_seal(Progress& progress, const Round& ro
     return suspend(progress, moment.now);
   }
   const bool rereads = !asked.held.stale.empty();
+  if (rereads) progress.rereads_quickly = moment.now - round.started < kLongRefresh;
   if (range.end < progress.seal_target || rereads) {
     progress.stretches.note_reply(time_read(asked), found, pulled.partitions);
   } else if (progress.phase == Phase::kCatchingUp) {

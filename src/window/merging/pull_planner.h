@@ -303,6 +303,9 @@ class PullPlanner {
     Awaited refreshing;
     bool refresh_revises = false;  // Whether that round is to allow a revision.
     Instant refresh_due_at;        // As in Edit::Revision.
+    TimeRanges stale_at_refresh;   // What the last found stale, of those that read nothing again.
+    int rereads_left = 0;          // See stale_again().
+    bool rereads_quickly = false;
     Instant tails_from;
     Instant revises_from;
     int whole_tails_left = 0;                   // After one could not be added to.
@@ -354,9 +357,11 @@ class PullPlanner {
   std::optional<Edit> absorb_slice(Progress& progress, const Round& round, TimeRange slice, PanesFound& found,
                                    const Pulled& pulled, const Moment& moment) const;
   static void note_unknown_changes(Progress& progress, Instant now);
+  void follow_erasures(const Moment& moment);
   Refresh next_refresh(const Progress& progress, Lane lane, const Moment& moment) const;
   Refresh next_revision(const Progress& progress, const Moment& moment) const;
   bool needs_update(const Progress& progress, Refresh next, const Moment& moment) const;
+  static TimeRanges stale_again(Progress& progress);
   void start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   std::optional<Edit> absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
                                      PanesFound& found, const Pulled& pulled, const Moment& moment);
@@ -379,6 +384,8 @@ class PullPlanner {
   bool is_busy_ = false;                      // Whether any set is.
   Instant slow_tails_until_;                  // A tail has lately taken long.
   uint32_t to_purge_ = 0;
+  uint32_t last_erasure_ = 0;  // That revisions are to have. See follow_erasures().
+  Instant erasure_awaited_until_;
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.
 };

@@ -20,6 +20,8 @@ constexpr int kRestPerSlowTail = 3;
 constexpr Duration kSkew = 250ms;
 // While erasures keep coming, revisions follow them this far apart, unless they are due sooner anyway.
 constexpr Duration kErasureGap = 7s;
+// An erasure is restated within this, unless others keep coming.
+constexpr Duration kErasureTime = 3s;
 // A partition that is without a leader for less than this is no reason for a round.
 constexpr Duration kElectionTime = 2s;
 constexpr Duration kOutageAfter = 10s;
@@ -27,6 +29,8 @@ constexpr Duration kOutageAfter = 10s;
 constexpr Duration kStuckAfter = 3s;
 // A tail is refused while its records keep being corrected, and each refusal costs a round.
 constexpr int kWholeTailsAfterRefusal = 8;
+// Only a refresh without one shows whether they are still needed, and costs a revision if so.
+constexpr int kRereadsWithTail = 4;
 
 uint64_t records_in(std::span<const PackedPane> panes) {
   uint64_t records = 0;
@@ -114,6 +118,16 @@ void PullPlanner::note_unknown_changes(Progress& progress, Instant now) {
   progress.reading = {};
 }
 
+// A revision that came before an erasure's restatement might still show its rows, and would make the next
+// wait.
+void PullPlanner::follow_erasures(const Moment& moment) {
+  const partition::RestatementLog& log = moment.clock.marks.restatements;
+  const bool is_restated = log.last_erasure <= log.done;
+  erasure_awaited_until_ =
+      is_restated ? Instant::max() : std::min(erasure_awaited_until_, moment.now + kErasureTime);
+  if (is_restated || moment.now >= erasure_awaited_until_) last_erasure_ = last_erasure(moment.clock.marks);
+}
+
 // On a busy table, a revision is made of the slices alone, just after one has come. Each record is then read
 // once, where a tail would have it read twice.
 PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const Moment& moment) const {
@@ -138,7 +152,7 @@ PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const 
       progress.last_erasure != progress.asked_erasure && progress.wholly_restated >= progress.asked_erasure;
   if (lacks_erasure) {
     next.at = std::min(next.at, moment.now);
-  } else if (progress.asked_erasure != last_erasure(marks)) {
+  } else if (progress.asked_erasure != last_erasure_) {
     next.at = std::min(next.at, std::max(progress.erasure_asked_at + kErasureGap, moment.now));
   }
   return next;
@@ -194,13 +208,27 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
 bool PullPlanner::needs_update(const Progress& progress, Refresh next, const Moment& moment) const {
   if (!is_busy_ || (next.has_tail && progress.refreshes.is_wanted)) return true;
   if (!missing_.empty()) return false;
-  const uint32_t erasure = last_erasure(moment.clock.marks);
+  const uint32_t erasure = last_erasure_;
   if (!next.revises || next.has_tail || progress.last_erasure != erasure || progress.asked_erasure != erasure)
     return true;
   if (progress.is_seal_due(moment.clock.marks.seal())) return false;
   const Duration age_max = std::max(progress.demand.revise_every - kReadStep, Duration()) + kSliceGapMax;
   return Cadence::has_come(progress.refresh_at, moment.now) || !progress.open.has_one_version() ||
          moment.now > progress.updated_at + age_max;
+}
+
+// If a small dimension's past keeps changing, every update finds sealed panes stale, and no window could be
+// revised. So after two such refreshes, the next few read those panes again from the snapshots of their tail.
+TimeRanges PullPlanner::stale_again(Progress& progress) {
+  TimeRanges stale;
+  if (progress.rereads_left == 0 || !progress.rereads_quickly || !progress.owed.empty() ||
+      progress.may_be_thinned)
+    return stale;
+  --progress.rereads_left;
+  // Panes that were sealed since may have been joined with them.
+  for (const TimeRange time : progress.stale_at_refresh.list)
+    stale.add(hull(progress.set->between_edges(time.begin), progress.set->between_edges(time.end - 1us)));
+  return stale.within({progress.held_from, progress.sealed_through});
 }
 
 void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment,
@@ -229,6 +257,7 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
                          is_in_step(progress.changes, moment.clock.marks);
     Pull::Set& asked = updates ? add_update(progress, progress.sealed_through, moment, pull)
                                : pull.sets.emplace_back(progress.empty_request());
+    if (updates && next.revises) asked.held.stale = stale_again(progress);
     progress.refreshing = {next_round(), moment.now};
     progress.refresh_revises = next.revises;
     const bool has_waited = !next.has_tail && progress.demand.revise_at > moment.now - kSliceGapMax;
@@ -273,6 +302,10 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
                                                 const Pull::Set& asked, PanesFound& found,
                                                 const Pulled& pulled, const Moment& moment) {
   const std::optional<TailWanted>& wanted = asked.open->tail;
+  if (found.is_too_much && !asked.held.stale.empty()) {
+    progress.rereads_quickly = false;
+    return std::nullopt;
+  }
   if (found.is_too_much) {
     if (progress.updating.round != round.id && progress.refreshing.round != round.id) return std::nullopt;
     if (!wanted) return crowd(progress, moment.now);
@@ -283,6 +316,10 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
   const bool is_updated = pulled.missing.empty() && progress.updating.end(round.id);
   Edit edit = is_updated ? absorb_update(progress, round, asked, found, pulled, moment)
                          : progress.edit(Edit::Kind::kOpen);
+  if (is_updated && asked.held.stale.empty()) {
+    const bool was_stale = !std::exchange(progress.stale_at_refresh, progress.owed).empty();
+    progress.rereads_left = was_stale && !progress.owed.empty() ? kRereadsWithTail : 0;
+  }
   if (!progress.refreshing.end(round.id) || (!wanted && !progress.refresh_revises))
     return is_updated ? std::optional(std::move(edit)) : std::nullopt;
 
