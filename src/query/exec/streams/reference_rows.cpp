@@ -133,23 +133,27 @@ class FollowingStream : public Stream {
     if (needs_notice() && ends_window(*waiting_)) last_rows_ = waiting_;
     if (!waiting_ || std::exchange(state_, *moment_) == *moment_) co_return false;
     bool changed = false;
-    for_each_source(steps_, [&](Plan& plan) { changed |= renew_source(plan); });
+    size_t place = 0;
+    for_each_source(steps_, [&](Plan& plan) {
+      if (!is_reference_table(plan.source)) return;
+      const catalog::ReferenceTable& table = *std::get<Opaque>(plan.source).reference_table;
+      if (place == bound_tables_.size()) bound_tables_.emplace_back(table.id, table.name);
+      const auto& [id, name] = bound_tables_[place++];
+      changed |= renew_source(plan, id, name);
+    });
     if (changed) run_.shared.clear();
     co_return changed;
   }
 
   // A table that is gone is looked up by name, since a transaction may reload it by dropping and creating it.
-  // ReadRights judges by the same rule.
-  bool renew_source(Plan& plan) const {
+  // ReadRights judges the table that the same rule finds, so both go by the id and name that were bound.
+  bool renew_source(Plan& plan, uint32_t id, const std::string& name) const {
     auto* source = std::get_if<Opaque>(&plan.source);
-    if (!source || !source->reference_table) return false;
-    const std::string& name = source->reference_table->name;
-    const uint32_t id = source->reference_table->id;
     auto table = catalog::find(state_->reference_tables, id);
     if (!table) table = catalog::find(state_->reference_tables, name);
     const Schema& columns = plan.source_columns;
     const auto same = [&](const Field& a, const Field& b) {
-      return (table->id == id || a.name == b.name) && a.type == b.type;
+      return (table->id == source->reference_table->id || a.name == b.name) && a.type == b.type;
     };
     if (!table || !std::ranges::equal(table->columns | std::views::take(columns.size()), columns, same))
       throw Error(sqlstate::kUndefinedTable, "table \"{}\" has been dropped", name);
@@ -164,6 +168,8 @@ class FollowingStream : public Stream {
   std::shared_ptr<const Moment> moment_;
   std::optional<SubscriptionSource> subscription_;
   std::shared_ptr<const catalog::State> state_;  // Which `steps_` reads.
+  // The id and name of each reference table in `steps_`, as the query was bound.
+  std::vector<std::pair<uint32_t, std::string>> bound_tables_;
   std::optional<Batch> waiting_;
   bool outdated_ = false;           // `output_` must end, and leave the waiting rows to its successor.
   bool is_apart_ = false;           // `output_` runs on just one message, which needs a notice.
