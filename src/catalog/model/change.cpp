@@ -301,6 +301,8 @@ void apply_change(State& state, PutPlainView given) {
 }
 
 void apply_change(State& state, const RenameRelation& rename) {
+  if (!rename.old_name.empty() && state.name_of(rename.id).value_or(rename.old_name) != rename.old_name)
+    throw Error(sqlstate::kChangedMeanwhile, "\"{}\" was renamed by another statement", rename.old_name);
   rename_relation(state, rename.id, rename.name);
 }
 
@@ -464,7 +466,12 @@ void apply_change(State& state, const DropUser& drop) {
 void apply_change(State& state, const Grant& grant) {
   User user = existing_user(state, grant.user);
   user.drop_inherited();
+  const bool gives_away = state.has_schemas() && !grant.revoke && (grant.rights & bit(Right::kOwn)) != 0;
   for (const uint32_t relation : grant.relations) {
+    if (gives_away && !owner_of(state, relation).empty()) {
+      throw Error(sqlstate::kChangedMeanwhile, "\"{}\" was given an owner by another statement",
+                  state.name_of(relation).value_or(""));
+    }
     uint8_t& rights = user.rights[relation];
     rights = grant.revoke ? rights & ~grant.rights : rights | grant.rights;
     if (rights == 0) user.rights.erase(relation);

@@ -102,6 +102,9 @@ struct ResetRetention {
 struct RenameRelation {
   uint32_t id = 0;
   std::string name;
+  Since<8> since_8;
+  // It must still have this key. `name` repeats a part of it, and would undo another's change of that part.
+  std::string old_name;
 };
 
 // Of either kind.

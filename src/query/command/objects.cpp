@@ -141,9 +141,9 @@ Task<std::string> rename_relation(SessionState& session, Binder& binder, const P
     if (of_column) id_of_kind(state, *key, kind);
     const uint32_t id = id_to_alter(environment, *key, kind);
     if (!of_column && state.tables.contains(*key)) catalog::check_stream_table_name(rename.newname);
+    const std::string renamed = key_of(state, {parts_of(state, *key).schema, rename.newname});
     catalog::Step step = of_column ? renaming_column(state, id, rename)
-                                   : catalog::RenameRelation{
-                                         id, key_of(state, {parts_of(state, *key).schema, rename.newname})};
+                                   : catalog::RenameRelation{.id = id, .name = renamed, .old_name = *key};
     co_await change_catalog(session, environment, {std::move(step)});
   }
   co_return tag_for("ALTER", kind);
@@ -159,7 +159,8 @@ Task<std::string> move_relation(SessionState& session, Binder& binder,
     const uint32_t id = id_to_alter(environment, *key, alter.object_type);
     const std::string moved =
         new_key(environment, {alter.newschema, parts_of(*environment.catalog, *key).name});
-    if (moved != *key) co_await change_catalog(session, environment, {catalog::RenameRelation{id, moved}});
+    const catalog::RenameRelation step{.id = id, .name = moved, .old_name = *key};
+    if (moved != *key) co_await change_catalog(session, environment, {step});
   }
   co_return tag_for("ALTER", alter.object_type);
 }
@@ -176,8 +177,9 @@ Task<std::string> change_owner(SessionState& session, Binder& binder, const PgQu
     environment.require(Right::kAdmin);
     const uint8_t rights = catalog::bit(Right::kOwn) | rights_of_owner(state, *key);
     std::vector<catalog::Step> steps;
-    if (std::string old = catalog::owner_of(state, id); !old.empty())
-      steps.emplace_back(catalog::Grant{std::move(old), {id}, rights, true});
+    for (const auto& [name, user] : state.users) {
+      if (user->owns(id)) steps.emplace_back(catalog::Grant{name, {id}, rights, true});
+    }
     steps.emplace_back(
         catalog::Grant{user_name(session, *alter.cmds[0]->alter_table_cmd->newowner), {id}, rights});
     co_await change_catalog(session, environment, std::move(steps));
