@@ -9,7 +9,12 @@ constexpr uint64_t kReferenceBytesMax = Network::kMessageBytesMax / 2;
 constexpr uint64_t kViewBytesMax = Network::kMessageBytesMax / 4;
 // So that readers cannot leave an administrator without room.
 constexpr uint64_t kOwnedViewBytesMax = kViewBytesMax / 2;
+// Likewise for those who may create tables.
+constexpr uint64_t kOwnedReferenceBytesMax = kReferenceBytesMax / 2;
+constexpr uint64_t kOwnedDefinitionBytesMax = Network::kMessageBytesMax / 16;
 constexpr uint64_t kBytesPerPart = 32;
+constexpr uint64_t kBytesPerTable = 1 << 10;
+constexpr uint64_t kBytesPerDefault = 1 << 10;  // The most that its value can have.
 // The memory that an empty table takes on every node, and that each of its replicas does.
 constexpr uint64_t kTableBytes = 24 << 10;
 constexpr uint64_t kReplicaBytes = 17 << 10;
@@ -47,13 +52,18 @@ uint64_t view_bytes(const State& state) {
   return bytes;
 }
 
-uint64_t owned_view_bytes(const State& state) {
+std::set<uint32_t> owned_relations(const State& state) {
   std::set<uint32_t> with_owner;
   for (const auto& [name, user] : state.users) {
     for (const auto& [relation, rights] : user->rights) {
       if (user->owns(relation)) with_owner.insert(relation);
     }
   }
+  return with_owner;
+}
+
+uint64_t owned_view_bytes(const State& state) {
+  const std::set<uint32_t> with_owner = owned_relations(state);
   uint64_t bytes = 0;
   const auto add = [&](const auto& named) {
     if (with_owner.contains(named.second->id) || !named.second->authors.empty())
@@ -68,6 +78,41 @@ void check_growth(uint64_t before, uint64_t after, uint64_t limit, std::string_v
                   std::string_view advice) {
   if (after <= std::max(before, limit)) return;
   throw Error(sqlstate::kLimitExceeded, "{} would together exceed {} MiB; {}", what, limit >> 20, advice);
+}
+
+struct OwnedTableBytes {
+  uint64_t definitions = 0;
+  uint64_t reference_rows = 0;
+};
+
+OwnedTableBytes owned_table_bytes(const State& state) {
+  const std::set<uint32_t> with_owner = owned_relations(state);
+  OwnedTableBytes bytes;
+  const auto add_definition = [&](const Schema& columns, const ColumnRules& rules) {
+    bytes.definitions += kBytesPerTable;
+    for (const Field& column : columns) bytes.definitions += kBytesPerPart + column.name.size();
+    for (const auto& [column, rule] : rules)
+      bytes.definitions += rule.default_sql.empty() ? 0 : rule.default_sql.size() + kBytesPerDefault;
+  };
+  for (const auto& [name, table] : state.tables) {
+    if (with_owner.contains(table->id)) add_definition(table->schema, table->rules);
+  }
+  for (const auto& [name, table] : state.reference_tables) {
+    if (!with_owner.contains(table->id)) continue;
+    add_definition(table->columns, table->rules);
+    bytes.reference_rows += table->bytes.value_or(0);
+  }
+  return bytes;
+}
+
+void check_owned_tables(const State& before, const State& after) {
+  if (before.tables == after.tables && before.reference_tables == after.reference_tables) return;
+  const OwnedTableBytes had = owned_table_bytes(before);
+  const OwnedTableBytes has = owned_table_bytes(after);
+  check_growth(had.definitions, has.definitions, kOwnedDefinitionBytesMax,
+               "the definitions of the tables that have an owner", "drop some");
+  check_growth(had.reference_rows, has.reference_rows, kOwnedReferenceBytesMax,
+               "the reference tables that have an owner", "a large table needs an event_time");
 }
 
 // `memory_bytes` is that of one node, which the state may not know yet.
@@ -108,14 +153,16 @@ const NodeDef* overfull_node(const State& state, uint32_t first_new, uint64_t re
   return nullptr;
 }
 
-void check_replicas(const State& before, const State& after) {
-  const NodeDef* node =
-      overfull_node(after, before.next_id, kReplicaBytes, [](uint64_t memory) { return memory / 5; });
+void check_replicas(const State& before, const State& after, bool spares_room) {
+  const auto room =
+      spares_room ? +[](uint64_t memory) { return memory / 7; } : +[](uint64_t memory) { return memory / 5; };
+  const NodeDef* node = overfull_node(after, before.next_id, kReplicaBytes, room);
   if (node == nullptr) return;
   throw Error(sqlstate::kLimitExceeded,
-              "the tables' partitions would take over a fifth of the --memory of node {}, even while empty; "
+              "the tables' partitions would take over a {} of the --memory of node {}, even while empty{}; "
               "give the table fewer partitions, drop some tables, or add memory or nodes",
-              node->address);
+              spares_room ? "seventh" : "fifth", node->address,
+              spares_room ? ", which takes an administrator" : "");
 }
 
 // A restore cannot choose fewer partitions, so it need leave no room for work.
@@ -163,11 +210,14 @@ void check_room(const State& before, const Together& change, State& after) {
   }
   check_growth(reference_bytes(before, unrecorded), reference_bytes(after, unrecorded), kReferenceBytesMax,
                "reference tables", "a large table needs an event_time");
-  if (after.next_id > before.next_id && before.tables != after.tables) check_replicas(before, after);
+  // Other users cannot leave an administrator without room.
+  const bool is_admin = !change.authority || before.allows(change.authority->actor.user, Right::kAdmin);
+  const bool spares_room = !is_admin && before.has_schemas();
+  if (spares_room) check_owned_tables(before, after);
+  if (after.next_id > before.next_id && before.tables != after.tables)
+    check_replicas(before, after, spares_room);
   if (before.views == after.views && before.plain_views == after.plain_views) return;
   if (change.memory_bytes) {
-    // Readers cannot leave an administrator without room.
-    const bool is_admin = !change.authority || before.allows(change.authority->actor.user, Right::kAdmin);
     check_plans(before.views.plan_bytes(), after.views.plan_bytes(),
                 room_for_plans(before, *change.memory_bytes) / 4 * (is_admin ? 4 : 3));
   }
