@@ -12,6 +12,7 @@
 #include <span>
 
 #include "base/finalized.h"
+#include "catalog/model/state.h"
 #include "format/parse.h"
 #include "query/parse/errors.h"
 #include "query/pooled_zone.h"
@@ -171,6 +172,10 @@ std::optional<std::vector<std::string>> parse_names(std::string_view text) {
       text.remove_prefix(end + 1);
       if (text.starts_with('"')) name += '"';
     }
+    // SQL has cut the schema's own name, between two characters.
+    size_t size = std::min(name.size(), catalog::kSqlNameBytesMax);
+    while (size > 0 && size < name.size() && (name[size] & 0xC0) == 0x80) --size;
+    name.resize(size);
     skip_spaces();
     has_more = !text.empty();
     if (has_more && !text.starts_with(',')) return std::nullopt;

@@ -100,8 +100,8 @@ def test_retention_deletes_nothing_after_a_restore_until_it_is_set_again(
     target = make_cluster()
     target.form()
     advice = re.findall("expires until you run: (.*)[.]", target.run("restore", tmp_path).stdout)
-    assert advice == ["ALTER TABLE \"t\" SET (retention = '1.5 seconds')",
-                      "ALTER MATERIALIZED VIEW \"v\" SET (retention = '9 days')"]
+    assert advice == ["ALTER TABLE \"public\".\"t\" SET (retention = '1.5 seconds')",
+                      "ALTER MATERIALIZED VIEW \"public\".\"v\" SET (retention = '9 days')"]
     node = target[0]
     node.sql("DROP VIEW v")
     node.sql("CREATE TABLE later (ts timestamptz PRIMARY KEY) WITH (event_time = ts)")

@@ -1,3 +1,5 @@
+#include <absl/strings/str_replace.h>
+
 #include <list>
 
 #include "backup/command/kinship.h"
@@ -364,12 +366,18 @@ void hold_retentions(catalog::State& state) {
   }
 }
 
-void report_held_retentions(const catalog::State& state, const Report& report) {
-  for (const auto& [name, table] : state.tables) {
+void report_held_retentions(const catalog::State& original, const catalog::State& present,
+                            const Report& report) {
+  const auto quoted = [](const std::string& part) {
+    return '"' + absl::StrReplaceAll(part, {{"\"", "\"\""}}) + '"';
+  };
+  for (const auto& [name, table] : original.tables) {
     if (!table->options.retention_in_doubt) continue;
     const auto& rollup = table->rollup;
-    report(fmt::format("Nothing in {1} expires until you run: ALTER {0} \"{1}\" SET (retention = '{2}')",
-                       rollup ? "MATERIALIZED VIEW" : "TABLE", rollup ? *state.name_of(rollup->view) : name,
+    const std::string key = rollup ? *original.name_of(rollup->view) : name;
+    const catalog::QualifiedName parts = parts_of(present, key);
+    report(fmt::format("Nothing in {} expires until you run: ALTER {} {}.{} SET (retention = '{}')", key,
+                       rollup ? "MATERIALIZED VIEW" : "TABLE", quoted(parts.schema), quoted(parts.name),
                        length_as_text(*(rollup ? rollup->retention : table->options.retention))));
   }
 }
@@ -509,10 +517,11 @@ Task<> restore_contents(const Session& session, Contents contents, Loader& loade
   co_await restore_plain_views(session, original);
   co_await restore_sources(session, original);
   for (TableRestorer& table : tables) co_await table.restore_idle_advance();
-  const std::map<uint32_t, uint32_t> new_ids = new_ids_of(original, co_await session.state());
+  const catalog::State present = co_await session.state();
+  const std::map<uint32_t, uint32_t> new_ids = new_ids_of(original, present);
   co_await restore_comments(session, original, new_ids);
   if (!original.users.empty()) co_await restore_users(session, original, new_ids);
-  report_held_retentions(original, session.report);
+  report_held_retentions(original, present, session.report);
   session.report(fmt::format(
       "Restored {} tables and {} views",
       std::ranges::count_if(original.tables, [](const auto& named) { return !named.second->rollup; }) +

@@ -9,6 +9,23 @@ using catalog::State;
 
 bool may_be_repeated(const State& /*state*/) { return false; }
 
+bool is_relied_on(const State& present, std::string_view schema) {
+  return !catalog::relations_in(present, schema).empty() || present.users.size() > 1;
+}
+
+// The right to create just views is on the schema that a cluster begins with, whatever its name.
+Task<> rename_first_schema(const Session& session, const State& original) {
+  constexpr uint32_t kFirst = catalog::SchemaDef::kFirstPublicId;
+  const State present = co_await session.state();
+  const auto saved = catalog::find(original.schemas, kFirst);
+  const auto found = catalog::find(present.schemas, kFirst);
+  if (!saved || !found || original.users.empty() || present.schemas.contains(saved->name) ||
+      is_relied_on(present, found->name))
+    co_return;
+  co_await session.change({catalog::AlterSchema{.id = kFirst, .name = saved->name}},
+                          [&](const State& state) { return state.schemas.contains(saved->name); });
+}
+
 }  // namespace
 
 void keep_schemas_in_use(const State& all, State& kept) {
@@ -26,6 +43,7 @@ void keep_schemas_in_use(const State& all, State& kept) {
 }
 
 Task<> restore_schemas(const Session& session, const State& original) {
+  co_await rename_first_schema(session, original);
   const State present = co_await session.state();
   for (const auto& [name, schema] : original.schemas) {
     const auto found = catalog::find(present.schemas, name);
@@ -34,8 +52,7 @@ Task<> restore_schemas(const Session& session, const State& original) {
                               [&](const State& state) { return state.schemas.contains(name); });
     } else if (found->everybody == schema->everybody || original.users.empty()) {
       continue;
-    } else if (catalog::relations_in(present, name).empty() && present.users.size() <= 1) {
-      // Nobody relies on it yet.
+    } else if (!is_relied_on(present, name)) {
       const catalog::AlterSchema as_saved{.id = found->id,
                                           .granted_to_all = schema->everybody,
                                           .revoked_from_all = static_cast<uint8_t>(~schema->everybody)};

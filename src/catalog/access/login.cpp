@@ -1,13 +1,18 @@
 #include "catalog/access/login.h"
 
+#include "catalog/model/schemas.h"
+
 namespace millrace::catalog {
 namespace {
 
-void check_sees_as_much(const State& state, const User& earlier) {
-  const auto user = find(state.users, earlier.name);
+void check_sees_as_much(const State& state, const State& bound, const std::string& name) {
+  const User& earlier = *bound.users.at(name);
+  const auto user = find(state.users, name);
   for (const auto& [relation, rights] : earlier.rights) {
     for (const Right right : {Right::kAdmin, Right::kRead}) {
-      if ((rights & bit(right)) == 0 || user->has(right, relation)) continue;
+      if ((rights & bit(right)) == 0 || (user->has(right, relation) && may_reach(state, *user, relation)) ||
+          !may_reach(bound, earlier, relation))
+        continue;
       if (relation == kEveryRelation || state.name_of(relation))
         throw Error(sqlstate::kNotAllowed,
                     "permission denied: a right has been revoked since the query began");
@@ -123,6 +128,10 @@ ReadRights::ReadRights(Runtime& runtime, Service& catalog, Login login, Reads re
 ReadRights::ReadRights(Runtime& runtime, Service& catalog, Login login, Relations views)
     : ReadRights(runtime, catalog, std::move(login), Reads(*catalog.state(), std::move(views), true)) {}
 
+void ReadRights::rely_on_all(std::shared_ptr<const State> bound) {
+  if (bound->users.contains(login_.user)) relied_on_ = std::move(bound);
+}
+
 Task<> ReadRights::check() {
   if (ids_.empty() && !relied_on_) co_return;
   // Drivers and operators need the system tables also while the catalog has no majority.
@@ -131,7 +140,7 @@ Task<> ReadRights::check() {
   const std::shared_ptr<const State> state = catalog_.state();
   login_.check(*state, runtime_.wall_time());
   if (checked_version_ == state->version || !state->requires_login()) co_return;
-  if (relied_on_) check_sees_as_much(*state, *relied_on_);
+  if (relied_on_) check_sees_as_much(*state, *relied_on_, login_.user);
   Judge judge(*state, login_.user, reads_);
   for (const auto& [id, name] : reads_.named) judge.check(id, name);
   checked_version_ = state->version;

@@ -54,7 +54,7 @@ class ReadRights {
   ReadRights(Runtime& runtime, Service& catalog, Login login, Relations views);
 
   // For a query of a system table, whose rows go by all the rights that the user has in `bound`.
-  void rely_on_all(const State& bound) { relied_on_ = find(bound.users, login_.user); }
+  void rely_on_all(std::shared_ptr<const State> bound);
 
   // Throws unless the user may still read it all.
   Task<> check();
@@ -71,7 +71,7 @@ class ReadRights {
   Login login_;
   Reads reads_;
   std::vector<uint32_t> ids_;
-  std::shared_ptr<const User> relied_on_;
+  std::shared_ptr<const State> relied_on_;
   std::optional<uint64_t> checked_version_;
 };
 

@@ -230,6 +230,15 @@ void apply_change(State& state, const DropSchema& drop) {
                 schema.name, left.begin()->second);
   }
   state.schemas.erase(schema.name);
+  if (schema.id != SchemaDef::kFirstPublicId) return;
+  // The right to create just views was on that schema. A restore would give it for the next one.
+  state.all_create_views = false;
+  for (const auto& [name, user] : auto(state.users)) {
+    if (!user->creates_views) continue;
+    User edited = *user;
+    edited.creates_views = false;
+    put(state.users, std::move(edited));
+  }
 }
 
 void apply_change(State& state, const SetComments& set) {

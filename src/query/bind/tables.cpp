@@ -108,7 +108,7 @@ std::optional<Relation> find_virtual(Binder& binder, std::string_view schema, co
     const auto open = [rows = table.rows, batches = table.batches,
                        viewer = Viewer{environment.user, environment.whole_catalog(),
                                        session_path(environment, true)}](Run& run) {
-      if (run.rights) run.rights->rely_on_all(*viewer.catalog);
+      if (run.rights) run.rights->rely_on_all(viewer.catalog);
       return batches ? open_batches(batches(viewer)) : open_rows([rows, viewer] { return rows(viewer); });
     };
     Query all{Plan(Opaque{table.schema + "." + name, open}, table.columns), names_of(table.columns)};

@@ -1,5 +1,6 @@
 // GRANT and REVOKE.
 #include "base/finalized.h"
+#include "catalog/model/roles.h"
 #include "catalog/model/schemas.h"
 #include "query/command/revocation.h"
 #include "query/command/schemas.h"
@@ -55,8 +56,10 @@ bool is_covered(const catalog::State& state, uint32_t id, const std::map<uint32_
 // showing new rows, so that is for the owner of its tables.
 void require_may_grant(const Environment& environment, uint32_t id, const std::string& key) {
   const catalog::State& state = *environment.catalog;
-  const auto user = catalog::find(state.users, environment.user);
-  const auto owns = [&](uint32_t relation) { return user && user->owns(relation); };
+  const std::vector<const catalog::User*> roles = catalog::roles_of(state, environment.user);
+  const auto owns = [&](uint32_t relation) {
+    return std::ranges::any_of(roles, [&](const catalog::User* role) { return role->owns(relation); });
+  };
   std::vector<uint32_t> needed{id};
   if (const catalog::Views::Ptr view = state.views.find(id)) {
     needed = view->dimensions;

@@ -125,8 +125,11 @@ class Writer {
 
   Script write() && {
     use({}, {});
+    const auto first = catalog::find(state_.schemas, SchemaDef::kFirstPublicId);
+    if (!first) add("DROP SCHEMA public");
+    if (first && first->name != catalog::kPublic)
+      add("ALTER SCHEMA public RENAME TO {}", quote_name(first->name));
     for (const auto& [name, schema] : state_.schemas) write_schema(*schema);
-    if (!state_.schemas.contains(catalog::kPublic)) add("DROP SCHEMA public");
     for (const bool is_colocated : {false, true}) {
       for (const auto& [key, table] : state_.tables) {
         if (!table->rollup && (table->colocate_with != 0) == is_colocated) write_table(*table);
@@ -182,12 +185,11 @@ class Writer {
   void write_schema(const SchemaDef& schema) {
     const std::string name = quote_name(schema.name);
     uint8_t at_first = 0;
-    if (schema.name != catalog::kPublic) {
+    if (schema.id != SchemaDef::kFirstPublicId) {
       add("CREATE SCHEMA {}", name);
     } else {
       at_first = SchemaDef::kUsage;
-      if (!state_.all_create_views || schema.id != SchemaDef::kFirstPublicId)
-        add("REVOKE CREATE ON SCHEMA public FROM PUBLIC");
+      if (!state_.all_create_views) add("REVOKE CREATE ON SCHEMA {} FROM PUBLIC", name);
     }
     if (const uint8_t lost = at_first & ~schema.everybody; lost != 0)
       add("REVOKE {} ON SCHEMA {} FROM PUBLIC", privileges_in(lost, true), name);

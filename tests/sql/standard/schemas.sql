@@ -86,6 +86,15 @@ DROP TABLE t;
 > ERROR 42P01: relation "t" does not exist
 CREATE TABLE homeless (id int);
 > ERROR 3F000: no schema has been selected to create in
+-- A long name is cut in the path as it is in SQL, between two characters.
+CREATE SCHEMA aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaü;
+> CREATE SCHEMA
+SET search_path = 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaü', public;
+> SET
+SELECT length(current_schema);
+> 62
+DROP SCHEMA aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa;
+> DROP SCHEMA
 SET search_path = 'grid, public';
 > SET
 SELECT current_schemas(false);
