@@ -29,6 +29,20 @@ Three nodes shared four cores of a busy machine, with 38M readings.
 
 The figures before are from another run, on more records.
 
+## What it costs ingest and finals
+
+Three nodes with `--threads 2` shared two cores of a very busy machine. They took 10,000 records a second for 20 views, for 20 s, beside 20 analysts who never paused.
+The old and new programs took turns. They differ in much else too, so the pool's 2n+1 threads are only the likeliest cause. Times are in milliseconds.
+
+| analysts' queries | program | acknowledgements: median | 99th percentile | finals: median | 99th percentile | queries answered |
+|---|---|--:|--:|--:|--:|--:|
+| Mostly long, two runs | before | 10 and 8 | 34 and 24 | 70 and 75 | 120 and 96 | 501 and 594 |
+| | after | 12 and 12 | 116 and 45 | 99 and 84 | 158 and 145 | 794 and 988 |
+| Mostly short, one run | before | 8 | 48 | 75 | 1,075 | 2,561 |
+| | after | 9 | 28 | 72 | 112 | 3,770 |
+
+So beside long queries both are somewhat later, and the analysts get 60% more done. In an earlier run without finals, the worst five seconds' 99th percentile was 33 ms before and 274 ms after.
+
 ## Point reads are no faster
 
 The aim was 10,000 a second through one node. They stayed at 2,600 to 3,100, on those shared cores. The client's node's loop is the limit, and its profile is flat:

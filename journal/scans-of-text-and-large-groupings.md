@@ -51,3 +51,5 @@ These are seconds of processor time on three nodes. The meters had 38M readings.
 - `corr` and `regr_*` of floating point take 11 to 28 times, since they turn each value into 15 decimal digits to sum it exactly.
 - Numerics whose scale varies are held as text between operators, so `max(x / 7)` takes 6 times and `trunc(x, 1)` up to 20. Giving `trunc` a fixed scale would change the states of stored views.
 - `count` of a text column decodes it, for 37 times DuckDB's millisecond. `approx_count_distinct` of 1,000 small groups takes 7 times, since it is exact up to 512 values.
+- `count(DISTINCT)` of 700,000 values scattered over 4M records takes a half more processor time than before: 0.26 s for 0.16 alone, 0.28 for 0.21 by 2,003 groups, and 0.60 for 0.43 in the form of ClickBench's Q9. It was not profiled.
+- A step of `WITH RECURSIVE` waits for a worker. Counting to 10,000 took 3.4 s on a very busy machine.
