@@ -35,7 +35,13 @@ It now waits up to half a period, for a search of at most 1,024 rows. With 15M m
 | With the cheaper searches | 79 to 203 |
 | And the longer wait | 79 to 116 |
 
-`grid` may pay for it. Its p99 was 50 and 57 ms before, and 63 and 65 after, with the same median.
+`grid` seemed to pay for it: its p99 was 50 and 57 ms before, and 63 and 65 after, with the same median. So a table without a `version_column` now holds the beat for at most 3 ms again.
+The wait was probably not the cause, though. `grid` looked for only 166 keys in files during 33M records, and for none in the runs below. Each pair ran at the same time on the same six cores, with 5M meters at three times the speed, at a load of about 75.
+
+| `grid`, ms at the median and at p99 | first pair | second, in which both stalled | third |
+|---|--:|--:|--:|
+| Half a period for every table | 26.6, 48.1 | 33.2, 524 | 27.9, 74.1 |
+| Only for tables with versions | 27.2, 48.1 | 33.0, 510 | 27.5, 69.3 |
 
 ## Options that were not taken
 

@@ -26,6 +26,9 @@ constexpr size_t kCopyingBytes = 16 << 20;
 constexpr size_t kLargeCopiesBytes = 1 << 20;
 // The beat does not wait for a longer search, which would probably miss it anyway.
 constexpr size_t kAwaitedSearchRowsMax = 1024;
+// Without versions a search is for the odd straggler or repeat, for which all other rows should not wait
+// long.
+constexpr Duration kAwaitedWithoutVersions = 3ms;
 // Panes are sealed up to a slide ahead of their windows, and mergers may be behind.
 constexpr Duration kSealingMargin = 1min;
 constexpr Duration kAsideExpiryStep = 10s;
@@ -590,6 +593,9 @@ Task<std::weak_ptr<const Batch>> Leader::search_for_waiting() {
   lsm::Probe probe = probe_of(parts, store_.records().shape().types);
   if (probe.rows.rows > kAwaitedSearchRowsMax) delaying_beat = nullptr;
   probe.wants_stored = context_.table->options.version_column.has_value();
+  const Timer timer = probe.wants_stored
+                          ? nullptr
+                          : context_.runtime.after(kAwaitedWithoutVersions, [&] { delaying_beat = nullptr; });
   auto search = [snapshot, probe = std::move(probe)] { return snapshot.find(probe); };
 
   std::vector<lsm::Finding> found;
