@@ -160,6 +160,9 @@ def test_a_small_view_makes_no_large_one_keep_its_panes_much_longer(
     if set_count == 2:
         is_small = "SELECT memory_bytes < 100000 FROM millrace.views WHERE view_name = 'few_feeders'"
         eventually(lambda: node.sql(is_small) == [(True,)])
+    else:  # Its panes are kept as long as the small view needs them, but packed.
+        held = "SELECT coalesce(sum(memory_bytes), 0) FROM millrace.views WHERE view_name LIKE '%feeders'"
+        eventually(lambda: 0 < node.sql(held)[0][0] < 12 * 12 * feeders)  # Twelve bytes a cell.
     assert node.sql("SELECT count(*) FROM all_feeders WHERE window_end = to_timestamp(10)") == [(feeders,)]
     assert not any(each.metric("millrace_window_pane_sets_suspended_total") for each in cluster.nodes)
 

@@ -66,10 +66,12 @@ TEST_F(Planning, LengthsAreApartAlsoForTheNextMerger) {
     EXPECT_EQ(std::ranges::count(planned.views, views[0]->id()), windows.back().size == 1h ? 0 : 1);
   }
 
+  const Layout before = layout;
   planner = LayoutPlanner(layout);
   LayoutPlanner::Changes all;
   for (const SharedView& view : views) all.views[view->id()] = view;
   layout.revise(planner.revise(all));
+  for (const auto& [id, planned] : before.sets) EXPECT_EQ(layout.sets.at(id).views, planned.views);
   add(of_district(3, 1min));
   EXPECT_EQ(layout.sets.size(), 2);
   expect_each_served_once();
