@@ -210,12 +210,16 @@ void add_load_options(CLI::App& app, Options& options) {
       ->needs("--cluster");
 }
 
-void add_hub_options(CLI::App& app, HubOptions& hub) {
+void add_hub_options(CLI::App& app, Options& options) {
+  HubOptions& hub = options.hub;
   const auto add = [&](const char* name, auto& value, const char* help) {
     return app.add_option(name, value, help)->capture_default_str()->group(kHubGroup);
   };
   add("--history-seconds", hub.history_seconds, "Loaded first; late and backdated changes fall within it")
       ->check(CLI::Range(60, 172'800));
+  app.add_flag("--merged-history", options.run.merges_history,
+               "Wait over two minutes, until the history is merged, as older records are")
+      ->group(kHubGroup);
   add("--corrected-percent", hub.corrected_percent, "Readings that get a second version")
       ->check(CLI::Range(0.0, 20.0));
   add("--moves-per-second", hub.moves_per_second, "Meters that move")->check(CLI::Range(0.0, 1000.0));
@@ -296,7 +300,7 @@ const Command kCommand(
       add_workload_options(app, options->run.workload);
       options->client.add_to(app);
       add_load_options(app, *options);
-      add_hub_options(app, options->hub);
+      add_hub_options(app, *options);
       add_site_options(app, *options);
       return [options, &app] {
         choose_hub(app, *options);

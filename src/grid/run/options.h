@@ -49,6 +49,7 @@ struct RunOptions {
   int subscribers = 400;
   int analysts = 1;
   int64_t sample_every = 1;
+  bool merges_history = false;  // The hub's, before the load.
   std::optional<double> pause_merges_at;
   int pause_merges_seconds = 300;
   // One more feed opens, sends nothing, and closes.

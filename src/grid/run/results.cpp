@@ -211,6 +211,7 @@ Figures figures_of(const Results& results, const RunOptions& options) {
     list.add("load_topology_seconds", results.load_topology_seconds, 1);
     list.add("load_history_seconds", results.load_history_seconds, 1);
     list.add("history_records", results.history_records);
+    list.add("history_components", results.history_components);
   }
   list.add("final_rows", results.final_rows);
   list.add("provisional_rows", results.provisional_rows);

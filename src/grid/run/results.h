@@ -57,6 +57,7 @@ struct Results {
   double load_topology_seconds = 0;
   double load_history_seconds = 0;
   int64_t history_records = 0;
+  int64_t history_components = 0;  // When the load begins.
   double check_seconds = 0;
 
   Verdict verdict;

@@ -74,6 +74,7 @@ const Results& Run::perform() {
                         : 200ms;
   results_.start = pace_.start = now() + lead_time;
   results_.samples = {first};
+  results_.history_components = first.storage.components;
   results_.samples[0].at = results_.start;
   const std::clock_t own_cpu_before = std::clock();
   stage("Sending");
@@ -156,11 +157,25 @@ void Run::load_past() {
       [this](int feed, const std::stop_token& stop) { load_history(target_, feed, backfill_, stop); });
   results_.history_records = ledger_.saved_count();
   ledger_.reset_counts();
+  if (options_.merges_history) await_merged_history();
+}
+
+// A partition merges its last buckets only once it has had no flush for two minutes.
+void Run::await_merged_history() {
+  constexpr Duration kIdle = 130s;
+  constexpr Duration kLook = 3s;
+  stage("Waiting over two minutes, until the nodes have merged all of the history");
+  Storage last = monitor_.fresh().storage;
+  for (Instant flushed_at = now(); now() < flushed_at + kIdle || last.merge_backlog_bytes > 0;) {
+    wait_until([] { return false; }, kLook);
+    const Storage before = std::exchange(last, monitor_.fresh().storage);
+    if (last.components > before.components) flushed_at = now();
+  }
 }
 
 void Run::await_rest() {
   constexpr Duration kLook = 3s;
-  stage("Waiting until the history is merged and in the views");
+  stage("Waiting until the history is in the views, and no merge is due");
   const Duration patience = 15s + Duration(static_cast<int64_t>(3 * results_.load_history_seconds * kSecond));
   for (const Instant deadline = now() + patience; now() < deadline;) {
     const Sample from = monitor_.fresh();

@@ -33,6 +33,7 @@ class Run {
 
   void create_schema();
   void load_past();
+  void await_merged_history();
   void await_rest();
   void await_schema();
   void subscribe();
