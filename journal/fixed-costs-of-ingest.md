@@ -63,6 +63,19 @@ The aim was that an `INSERT` of 1,000 rows, with nothing else running, costs at 
 Of that, the loops take 2,467, the logs 658 and parsing 506. Each commit touches 54 replicas, and makes 16 messages, 9 Raft envelopes and 3.5 syncs, among them the catalog's for the table's clock.
 The kernel's sends, wake-ups and syncs for those come to about 1,600 ns a record, which is already over the aim. Nothing was changed. Only fewer replicas and rounds for each commit would reach it.
 
+A second look varied one thing at a time, on three nodes, with 300 requests of 1,000 narrow rows. The figures are for each request, from two runs on a busy host.
+
+| way in | CPU, µs | syncs | Raft envelopes |
+|---|--:|--:|--:|
+| `INSERT`, 18 partitions | 2,854, 2,639 | 3.2 | 8.6 |
+| The same under a named feed | 2,398, 2,917 | 3.0 | 8.3 |
+| `INSERT`, one partition | 1,898, 2,450 | 3.0 | 8.3 |
+| CSV over HTTP, 18 partitions | 2,362, 2,393 | 3.2 | 4.5 |
+| `millrace feed` with all the rows at once, for each 1,000 | 142, 163 | | |
+
+So neither SQL nor the number of replicas is the main cost. Any lone commit takes about 2 ms of CPU in the three nodes' wake-ups, sends and syncs, and `millrace feed` spreads one over many thousands of rows.
+Parsing is about 170 µs. A statement has twice the envelopes of an upload, and the second round of them was not traced.
+
 ## Options that were not built
 
 | option | verdict |
