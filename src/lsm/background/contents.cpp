@@ -31,7 +31,7 @@ void append_unsaved(MemoryTable& memory, const Checkpoint& checkpoint, Position 
                     Instant now) {
   if (logged.erasure) {
     if (position > checkpoint.through) memory.tombstones().stage(position, std::move(logged.erasure));
-    return;
+    if (logged.rows.empty()) return;
   }
   const Batch& batch = logged.batch;
   if (position > checkpoint.through) memory.hide(position, logged.hidden);

@@ -38,8 +38,10 @@ bool has_corrections(std::string_view logged) { return Batch::encoded_rows(logge
 bool is_joined(std::string_view logged) { return Batch::encoded_rows(logged) == kJoinedMark; }
 
 LoggedRows decode_joined(const Joined& joined) {
-  const LoggedRows admitted = decode_logged(joined.admitted);
+  LoggedRows admitted = decode_logged(joined.admitted);
   const LoggedRows corrections = decode_logged(joined.corrections);
+  if (corrections.erasure)
+    return {std::move(admitted.batch), std::move(admitted.rows), {}, corrections.erasure};
   BatchBuilder rows(types_of(admitted.batch));
   rows.reserve(admitted.rows.size() + corrections.rows.size());
   rows.append(admitted.batch, admitted.rows);

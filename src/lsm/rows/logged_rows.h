@@ -1,6 +1,7 @@
 // A tree's rows as a log entry holds them: an encoded Batch; or the frames that they came in, beside a
 // list of the frames' rows that the tree did not take; or a Batch beside the keys that it hides; or
-// such frames and then such a Batch; or an Erasure. See docs/internals/formats/partition.md.
+// such frames and then such a Batch; or an Erasure, perhaps after rows that it does not cover. See
+// docs/internals/formats/partition.md.
 #pragma once
 
 #include "lsm/rows/arrival.h"
@@ -24,11 +25,12 @@ struct LoggedRows {
   Rows rows;  // Those that count. They ascend.
   // The keys that get a tombstone: their sort columns, and a bigint that is as Tombstone::deleted_version.
   Batch hidden;
-  std::shared_ptr<const Erasure> erasure;  // If there is one, there is nothing else.
+  std::shared_ptr<const Erasure> erasure;  // If there is one, `hidden` is empty.
 };
 
 Bytes encode_corrections(const Batch& added, const Batch& hidden);
 // One entry's admitted rows and its corrections, either of which may be nothing. Both at once need layout 8.
+// An erasure may stand for the corrections.
 Bytes join_logged(const Bytes& admitted, const Bytes& corrections);
 Bytes encode_erasure(const Erasure& erasure);
 

@@ -20,7 +20,7 @@ std::vector<std::string> ColocatedStore::directories_of(const std::string& parti
 
 DimensionChange::DimensionChange(const Bytes& logged, std::span<const uint32_t> key) {
   const lsm::LoggedRows decoded = lsm::decode_logged(Bytes::copy_of(logged.view()));
-  if (decoded.erasure) {
+  if (decoded.erasure && decoded.rows.empty()) {
     const Batch& erased = decoded.erasure->hidden;
     added = erased.take(Rows());
     if (erased.rows > 0) keys = deleted = lsm::project(erased, key);
@@ -28,10 +28,15 @@ DimensionChange::DimensionChange(const Bytes& logged, std::span<const uint32_t> 
   }
   added = decoded.rows.size() == decoded.batch.rows ? decoded.batch : decoded.batch.take(decoded.rows);
   keys = lsm::project(added, key);
-  if (decoded.hidden.rows == 0) return;
-  const Column& versions = decoded.hidden.columns.back();
-  deleted = lsm::project(decoded.hidden, lsm::consecutive(key.size()))
-                .take(rows_where(decoded.hidden.rows, [&](size_t row) { return !versions.is_null(row); }));
+  if (decoded.erasure) {
+    deleted = lsm::project(decoded.erasure->hidden, key);
+  } else if (decoded.hidden.rows > 0) {
+    const Column& versions = decoded.hidden.columns.back();
+    deleted = lsm::project(decoded.hidden, lsm::consecutive(key.size()))
+                  .take(rows_where(decoded.hidden.rows, [&](size_t row) { return !versions.is_null(row); }));
+  } else {
+    return;
+  }
   BatchBuilder both(types_of(keys));
   both.append(keys);
   both.append(deleted);

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/finalized.h"
 #include "column/flags.h"
 #include "lsm/erasure.h"
 #include "lsm/rows/logged_rows.h"
@@ -466,7 +467,12 @@ Task<> Eraser::carry_out(ErasureCommand::Erase erase, Answer& answer) {
       [table, erase, records = store_.records().snapshot(), needed_from = leader_.needed_by_views_from()] {
         return plan_erasure(*table, records, erase, needed_from);
       });
-  if (plan.restarted.rows > 0) co_await add_rows(plan.restarted);
+  // 0.5.1 reads no entry that has both rows and a rule.
+  if (plan.restarted.rows > 0 && !is_finalized()) {
+    co_await log([&](DraftEntry& draft) {
+      draft.entry.records = restart(draft.position, std::exchange(plan.restarted, {}));
+    });
+  }
   answer.rows = plan.records.rows;
   if (!plan.records.touched.empty()) answer.earliest = plan.records.touched.front().begin;
   co_await log([&](DraftEntry& draft) { add_to(draft, erase, std::move(plan)); });
@@ -494,21 +500,23 @@ Task<Timestamp> Eraser::delete_later_rows(lsm::ErasureRules rules) {
   }
 }
 
-Task<> Eraser::add_rows(Batch rows) {
+Bytes Eraser::restart(lsm::Position position, const Batch& rows) {
+  if (rows.rows == 0) return {};
   const Rows erased =
       receipts_.erased.among(lsm::project(rows, columns_), rows.columns[context_.table->event_time]);
   Rows others;
   std::ranges::set_difference(lsm::consecutive(rows.rows), erased, std::back_inserter(others));
-  return log([this, added = rows.take(others)](DraftEntry& draft) {
-    draft.entry.records = store_.records().correct(draft.position, added, {});
-  });
+  return store_.records().correct(position, rows.take(others), {});
 }
 
 void Eraser::add_to(DraftEntry& draft, const ErasureCommand::Erase& erase, ErasurePlan plan) {
   const TableDef& table = *context_.table;
   plan.records.begins_sweep = is_sweep_due();
   draft.entry.aside = lsm::encode_erasure(in_aside(table, plan.records, draft.header.last_aside_at + 1us));
-  draft.entry.records = store_.records().erase(draft.position, std::move(plan.records));
+  // In one entry, or a next leader could change a row that has been copied and not yet erased.
+  const Bytes restarted = restart(draft.position, plan.restarted);
+  draft.entry.records =
+      lsm::join_logged(restarted, store_.records().erase(draft.position, std::move(plan.records)));
   draft.late.add_erased(std::move(plan.removed), table.event_time, plan.marked, draft.header.cutoff,
                         draft.limits.expired_before);
   note_rule(draft, erase.made_at);

@@ -81,8 +81,8 @@ class Eraser {
   bool is_sweep_due() const;
   // The entry of a sweep.
   void begin_sweep(DraftEntry& draft);
-  // Their keys are absent.
-  Task<> add_rows(Batch rows);
+  // Stages those of ErasurePlan::restarted that no earlier erasure covers, and returns what is to be logged.
+  Bytes restart(lsm::Position position, const Batch& rows);
   void add_to(DraftEntry& draft, const ErasureCommand::Erase& erase, ErasurePlan plan);
   // Returns once the entry is committed.
   Task<> log(std::function<void(DraftEntry&)> fill);

@@ -11,7 +11,7 @@ struct ErasurePlan {
   // The records that views lose. Of those that are too many, only the times.
   Batch removed;
   std::vector<TimeRange> marked;
-  Batch restarted;  // A dimension's rows in force, from where the erasure ends. They are to be added first.
+  Batch restarted;  // A dimension's rows in force, from where the erasure ends.
 };
 
 lsm::ErasureShape erasure_shape(const TableDef& table, Rows key, std::optional<uint32_t> blanked_from = {});
