@@ -6,6 +6,7 @@
 #include "base/unexpected.h"
 #include "feed/cut_links.h"
 #include "partition/clock/client.h"
+#include "partition/clock/report_order.h"
 #include "partition/clock/turns_in_layout_7.h"
 
 namespace millrace::feed {
@@ -414,6 +415,7 @@ Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::op
     request.report.opened_ago = runtime_.now() - last_began_at_;
     request.report.leaving = leaving_;
     describe_requests(request.report);
+    partition::note_senders_age(request.report, runtime_.now() - created_at_);
     holding_ = !request.report.running.empty();
     return request;
   };

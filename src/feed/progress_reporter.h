@@ -124,6 +124,7 @@ class ProgressReporter {
   partition::Router& router_;
   Runtime& runtime_;
   partition::TableId table_;
+  Instant created_at_ = runtime_.now();
   uint64_t last_number_ = 0;
   std::map<uint64_t, Account> accounts_;
   size_t writes_ = 0;

@@ -15,6 +15,8 @@ constexpr Duration kLongRequest = 2s;
 constexpr Duration kLongPatience = 30s;
 // A sender that has gone may yet come back, so finals name its writes for this many times its patience.
 constexpr int kPatiencesRemembered = 10;
+// The next leader learns of a sender's silence in steps of this, which one that is reporting never reaches.
+constexpr Duration kSilenceStep = 500ms;
 // How long a move waits before it takes its turn, and then how long new writes wait for it at most.
 constexpr Duration kTurnTime = 1s;
 // A turn that fails has made writers wait for nothing. From the second in a row, the pause before the next
@@ -52,7 +54,7 @@ void Holds::for_each_in_force(const auto& visit) const {
 }
 
 Holds::Holds(const HoldingSenders& holding, const WritingSenders& writing, Instant now)
-    : term_began_at_(now) {
+    : term_began_at_(now), order_(now) {
   for (const auto& [id, feed] : writing)
     feeds_[feed][id] = {now, kPatience, true, false, {{0, {.heard_first_at = now, .has_timed_out = true}}}};
   for (const auto& [id, patience] : holding) {
@@ -73,6 +75,7 @@ Holds::Sender Holds::take_sender(const FeedReport& report) {
 
 std::set<uint64_t> Holds::hear(const FeedReport& report, Instant now, const TableOptions& options,
                                std::optional<Timestamp> history_before) {
+  if (!order_.take_if_latest(report, now)) return {};
   const Sender before = take_sender(report);
   const bool was_holding = before.is_inherited && !before.holds.begin()->second.has_timed_out;
   Sender sender{now, kPatience};
@@ -140,7 +143,7 @@ bool Holds::was_overtaken(const FeedReport& report) const {
 void Holds::expire(Instant now, std::optional<Duration> timeout) {
   for (auto& [feed, senders] : feeds_) {
     std::erase_if(senders, [&](const auto& known) {
-      return now - known.second.heard_at > kPatiencesRemembered * known.second.patience;
+      return now - known.second.heard_at > kPatiencesRemembered * std::max(known.second.patience, kPatience);
     });
     for (Sender& sender : std::views::values(senders)) {
       sender.is_gone = now - sender.heard_at > sender.patience;
@@ -244,14 +247,16 @@ bool Holds::any_named() const {
   return has_one;
 }
 
-HoldingSenders Holds::holding_senders(const TableOptions& options) const {
+// Only the rest of the patience is passed on, or each failover would begin the wait for a dead sender again.
+HoldingSenders Holds::holding_senders(const TableOptions& options, Instant now) const {
   HoldingSenders holding;
   for (const auto& [feed, senders] : feeds_) {
     for (const auto& [id, sender] : senders) {
       for (const Hold& hold : std::views::values(sender.holds)) {
         const bool may_hold = hold.times != kHoldsNothing ||
                               (!feed.empty() && (options.idle_advance || hold.is_named_if_passed));
-        if (may_hold && sender.is_waited_for(hold)) holding[id] = sender.patience;
+        if (may_hold && sender.is_waited_for(hold))
+          holding[id] = sender.patience - (now - sender.heard_at) / kSilenceStep * kSilenceStep;
       }
     }
   }

@@ -3,11 +3,11 @@
 
 #include <deque>
 
-#include "partition/clock/protocol.h"
+#include "partition/clock/report_order.h"
 
 namespace millrace::partition {
 
-// For each sender whose writes hold the watermark, how long it may go unheard.
+// For each sender whose writes hold the watermark, how much longer it may go unheard.
 using HoldingSenders = std::map<uint64_t, Duration>;
 // For each sender whose writes must not be passed in silence, its feed.
 using WritingSenders = std::map<uint64_t, std::string>;
@@ -53,7 +53,7 @@ class Holds {
   bool any_named() const;
 
   // These two are for the next leader.
-  HoldingSenders holding_senders(const TableOptions& options) const;
+  HoldingSenders holding_senders(const TableOptions& options, Instant now) const;
   WritingSenders writing_senders() const;
 
  private:
@@ -99,6 +99,7 @@ class Holds {
   void begin_turn_if_due(Instant now);
 
   Instant term_began_at_;
+  ReportOrder order_;
   std::map<std::string, std::map<uint64_t, Sender>> feeds_;  // Unnamed writes are under the empty name.
   // Since when the watermark has been due at times that it has not reached, oldest first.
   std::deque<std::pair<Instant, Timestamp>> due_since_;

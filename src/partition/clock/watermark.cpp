@@ -62,7 +62,7 @@ Watermark::Watermark(ClockRecord& record, const ConfirmedTime& time, Instant now
 
 void Watermark::advance(const Moment& moment) {
   holds_.expire(moment.now, moment.options.feed_timeout);
-  record_.holding_senders = holds_.holding_senders(moment.options);
+  record_.holding_senders = holds_.holding_senders(moment.options, moment.now);
   record_.writing_senders = holds_.writing_senders();
   end_leases(moment.now);
   for (ClockRecord::Feed& feed : std::views::values(record_.feeds)) {

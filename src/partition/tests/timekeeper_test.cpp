@@ -417,6 +417,42 @@ TEST_F(TimekeeperTest, AShortWriteWhoseSenderHasDiedSoonHoldsNothing) {
   EXPECT_THAT(marks().absences, ElementsAre(Absence{kWrites, at(100), at(300)}));
 }
 
+TEST_F(TimekeeperTest, FailoversDoNotProlongTheWaitForASenderThatHasDied) {
+  state("north", 100);
+  hear({.sender = 7, .running = {1}});
+  state("north", 200);
+  wait(1s);
+  fail_over();
+  wait(1s);
+  fail_over();
+  wait(1s);
+  EXPECT_EQ(marks().watermark, at(100));
+  wait(1s);
+  EXPECT_EQ(marks().watermark, at(200));
+  wait(20s);
+  state("north", 300);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{kWrites, at(100), at(300)}));
+}
+
+TEST_F(TimekeeperTest, AReportThatWasOvertakenNeitherEndsAWriteNorRevivesOne) {
+  const auto report = [this](Duration senders_age, std::vector<uint64_t> running) {
+    FeedReport said{.sender = 7, .running = std::move(running)};
+    note_senders_age(said, senders_age);
+    hear(said);
+  };
+  state("north", 100);
+  report(3s, {2});
+  state("north", 200);
+  report(2s, {});
+  EXPECT_EQ(marks().watermark, at(100));
+  report(4s, {});
+  wait(61s);
+  report(1s, {1});
+  state("north", 300);
+  EXPECT_EQ(marks().watermark, at(300));
+  EXPECT_THAT(marks().absences, IsEmpty());
+}
+
 TEST_F(TimekeeperTest, AWriteThatBeginsWhileAnotherHoldsTheWatermarkHoldsItThere) {
   state("north", 100);
   hear({.sender = 1, .running = {1}});
