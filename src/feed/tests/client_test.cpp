@@ -368,6 +368,22 @@ TEST_F(AClockOnOtherNodes, ANodesWriteIsAnnouncedThroughAnother) {
   }
 }
 
+TEST_F(AClockOnOtherNodes, AReportFromBehindTheCutRevivesNoWrite) {
+  Client& on_a = world_.machine("a:1").emplace<Client>(*routers_["a:1"]);
+  const auto save = [&](int64_t second) {
+    Request request = on_a.begin(table_, "");
+    EXPECT_THAT(world_.run(request.write(batch_of(*table_, {{2, second}}), 8s)), ElementsAre(kSaved));
+    world_.run(request.finish({Progress::Kind::kUnchanged}));
+  };
+  save(100);
+  for (const Address& node : table_->clock) world_.cut("a:1", node);
+  save(101);
+  world_.heal();
+  world_.run_for(200ms);
+  write({}, {Progress::Kind::kStated, at(200)});
+  EXPECT_EQ(clock().marks.watermark, at(200));
+}
+
 TEST_F(AClockOnOtherNodes, AClientsWriteIsAnnouncedThroughANode) {
   for (const Address& node : table_->clock) world_.cut(client_machine_->address(), node);
   Request request = client_->begin(table_, "");
