@@ -53,7 +53,9 @@ RARE_PATHS = """
     cursors_ended cursors_spared subscriptions_ended_by_vacuum
     erasures_refused changes_behind_saved_windows views_replaced latenesses_changed retentions_changed
     changes_timed restores_in_place long_writes writes_passed leaps_of_most_clocks long_outages
-    records_kept_for_changes
+    records_kept_for_changes window_changes_scanned_total window_groups_read_again_total
+    window_pane_copies_total window_patched_reads_total window_pinned_sources_total window_read_steps_total
+    window_shard_disagreements_total window_summaries_scanned_total dimension_periods_rejoined_total
 """.split()
 
 
