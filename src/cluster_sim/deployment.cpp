@@ -159,6 +159,9 @@ void Deployment::check_log_sizes() {
   // What may be written once a log is full: writes under way, a frame for each start, and essential changes.
   constexpr uint64_t kSlackBytes = 256 << 10;
   constexpr uint64_t kChangesInSlack = 32;
+  // A node measures its log at each tick, and in the last may have taken a batch of a replica that catches
+  // up.
+  constexpr uint64_t kBatchBytes = 512 << 10;
   const uint64_t full_bytes = scenario_.log_bytes_max + kLogHeadroomBytes;
   for (size_t index = 0; index < size(); ++index) {
     Metrics& metrics = machine(index).runtime().metrics();
@@ -172,9 +175,11 @@ void Deployment::check_log_sizes() {
     const uint64_t count = count_essential_changes();
     // An old disk brings back a log of a size that has passed this check already.
     const bool may_be_old = is_new_run && given_old_disks_.contains(index);
-    const uint64_t start_bytes = may_be_old ? std::max(full_bytes, std::min(bytes, largest)) : full_bytes;
-    Overflow& overflow = overflows_.try_emplace(index, count, start_bytes).first->second;
-    overflow.table_bytes += table_bytes - table_bytes_before;
+    const uint64_t start_bytes =
+        std::min(bytes, std::max(full_bytes + kBatchBytes, may_be_old ? largest : 0));
+    const auto [found, is_new] = overflows_.try_emplace(index, count, start_bytes);
+    Overflow& overflow = found->second;
+    if (!is_new) overflow.table_bytes += table_bytes - table_bytes_before;
     if (bytes <= overflow.start_bytes + kSlackBytes) continue;
     // Beyond the slack, each further essential change may take a page, and records nothing.
     const uint64_t changes = std::max(count - overflow.changes_before, kChangesInSlack) - kChangesInSlack;
