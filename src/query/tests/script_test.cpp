@@ -68,7 +68,7 @@ TEST_P(Script, GivesTheWrittenOutcomes) {
 
 // The words and signs of each statement of a script.
 std::vector<Lines> tokens_of(const fs::path& script) {
-  static const std::regex kToken(R"('[^']*'|[\w.$]+|[<>=:|-]+|\S)");
+  static const std::regex kToken(R"re('[^']*'|("[^"]*")+|[\w.$]+|[<>=:|-]+|\S)re");
   std::vector<Lines> statements(1);
   std::ifstream file(kScripts / script);
   for (std::string line; std::getline(file, line);) {
