@@ -265,7 +265,7 @@ TEST_P(RandomLeaderPanes, AddUpToJustTheirRecords) {
   EXPECT_GT(metric("window_changes_scanned_total"), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomLeaderPanes, testing::Range(1, 13));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomLeaderPanes, testing::Range(1, 31));
 
 TEST_F(LeaderPanes, AreScannedOnceForAllShardsAndASealReadsOnlyStragglers) {
   form_with_set();
