@@ -29,7 +29,9 @@ uint64_t distance(int64_t from, int64_t to) {
 size_t sort_unique(std::span<int64_t> values, std::vector<uint64_t>& bitmap) {
   const auto [least, greatest] = std::ranges::minmax(values);
   if (distance(least, greatest) / 64 >= 2 * values.size()) {
-    boost::sort::spreadsort::integer_sort(values.begin(), values.end());
+    // By distances, since the sort subtracts the least value from the greatest, which could overflow.
+    const auto shifted = [least](int64_t value, unsigned bits) { return distance(least, value) >> bits; };
+    boost::sort::spreadsort::integer_sort(values.begin(), values.end(), shifted, std::less<>());
     return values.size() - std::ranges::unique(values).size();
   }
   bitmap.assign(distance(least, greatest) / 64 + 1, 0);

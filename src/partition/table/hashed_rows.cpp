@@ -266,7 +266,8 @@ HashedRows::Found HashedRows::find_all(const Probes& probes, Rows& unsure) const
 void HashedRows::find_earlier(const Probes& probes, RowSpan some, Found& found, Rows& unsure) const {
   for (const uint32_t probe : some) {
     const uint32_t slot = found.ids[probe];
-    __builtin_prefetch(valid_from_.data() + TimePacking::offset_of(slot, valid_from_bits_));
+    if (valid_from_bits_ > 0)
+      __builtin_prefetch(valid_from_.data() + TimePacking::offset_of(slot, valid_from_bits_));
     if (earlier_.empty()) continue;
     const uint32_t* const starts = &earlier_starts_[slot / kSlotsPerStart];
     __builtin_prefetch(earlier_.data() + starts[0]);
