@@ -37,6 +37,7 @@ class SharedReads : public ClusterTest {
 
   std::vector<Record> batch(TimeRange time, int64_t count) {
     std::vector<Record> some;
+    some.reserve(count);
     for (int64_t i = 0; i < count; ++i)
       some.push_back(
           {i % meters, time.begin + (time.end - time.begin) / count * i + ++written * 1us, 1, "day", i});
