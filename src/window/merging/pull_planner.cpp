@@ -142,7 +142,10 @@ Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
   // So a successor adds no tails to the leaders' work before its first slice tells how busy they are.
   if (const TimeRange range = sealed.state.range; moment.read_mark != kBeginningOfTime && !is_empty(range))
     note_records(progress, sealed.panes, range);
-  return start(progress, std::move(sealed), marks.seal());
+  const bool has_panes = !is_empty(sealed.state.range);
+  Edit edit = start(progress, std::move(sealed), marks.seal());
+  progress.is_taken_over = has_panes && progress.phase == Phase::kCatchingUp;
+  return edit;
 }
 
 void PullPlanner::refresh_now() {
@@ -180,7 +183,9 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
     progress.stamp.versions = DimensionStamp::kSeveralVersions;
   if (progress.changes.last > progress.changes.restated) progress.moved.add(range);
   progress.stretches = Stretches(*progress.set);
-  progress.updating = progress.reading = {};
+  progress.updating = {};
+  progress.reading.clear();
+  progress.is_taken_over = false;
   progress.open = OpenTime(std::move(sealed.open).value_or(OpenPanes{{range.end, range.end}}));
   return progress.finish({.set = progress.set->id,
                           .kind = Edit::Kind::kStart,
@@ -196,7 +201,9 @@ void PullPlanner::follow_pause(Progress& progress, Instant now) {
     if (progress.phase == Phase::kPaused) progress.phase = Phase::kCatchingUp;
   } else if (progress.phase != Phase::kPaused && progress.sealed_through != kBeginningOfTime) {
     progress.phase = Phase::kPaused;
-    progress.updating = progress.reading = progress.refreshing = {};
+    progress.updating = progress.refreshing = {};
+    progress.reading.clear();
+    progress.is_taken_over = false;
   }
 }
 
@@ -211,7 +218,7 @@ Edit PullPlanner::suspend(Progress& progress, Instant now) {
 // Seals then read their own time, and readers compute open windows from the records.
 Edit PullPlanner::crowd(Progress& progress, Instant now) {
   progress.slices_from = progress.tails_from = now + kSuspension;
-  progress.reading = {};
+  progress.reading.clear();
   if (progress.open.end() > progress.sealed_through) progress.updating = {};
   return progress.finish(progress.edit(Edit::Kind::kOpen), progress.open.drop_from(kBeginningOfTime));
 }
@@ -242,10 +249,11 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
   unavailable_since_ = moment.clock.unavailable.empty()
                            ? std::nullopt
                            : std::optional(unavailable_since_.value_or(moment.now));
-  is_busy_ = false;
+  is_busy_ = std::ranges::any_of(sets_ | std::views::values, [](const Progress& progress) {
+    return progress.is_busy && progress.phase != Phase::kSuspended;
+  });
   for (auto& [id, progress] : sets_) {
     if (progress.phase == Phase::kRestoring) continue;
-    is_busy_ |= progress.is_busy && progress.phase != Phase::kSuspended;
     follow_pause(progress, moment.now);
     if (progress.phase != Phase::kPaused && !progress.is_sealing())
       keep_up_with_clock(progress, moment, effects);
@@ -267,13 +275,14 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
 void PullPlanner::start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects) {
   const auto is_free = [&](Lane lane) {
     const LaneState& state = (sets[0]->is_slow ? sets[0]->own_lanes : lanes_[sets[0]->set->dimensions])[lane];
-    if (state.is_busy || state.resting_until <= moment.now) return !state.is_busy;
+    if (state.rounds >= (sets[0]->is_slow ? 1 : rounds_max(lane, state, moment))) return false;
+    if (state.resting_until <= moment.now) return true;
     effects.wake_at = std::min(effects.wake_at, state.resting_until);
     return false;
   };
   // A seal whose time the read mark has just passed then waits for that slice, which all sets share.
   for (const Lane lane : {Lane::kSlices, Lane::kLargeSlices}) {
-    if (is_free(lane)) start_slice(lane, sets, moment, effects);
+    while (is_free(lane) && start_slice(lane, sets, moment, effects)) continue;
   }
   for (const Lane lane : {Lane::kFinals, Lane::kLargeFinals, Lane::kBacklog}) {
     if (is_free(lane)) start_seal(lane, sets, moment, effects);
@@ -309,8 +318,10 @@ void PullPlanner::keep_up_with_clock(Progress& progress, const Moment& moment, E
     if (is_void) start_from(kBeginningOfTime);
     return;
   }
+  // Every view waits for a shard that has moved, and the leaders have scanned its slices for the others.
   if (progress.phase == Phase::kCatchingUp &&
-      progress.sealed_through >= progress.sealable_under(marks.seal()))
+      (progress.sealed_through >= progress.sealable_under(marks.seal()) ||
+       (progress.is_taken_over && is_near_read_mark(progress, moment))))
     progress.phase = Phase::kLive;
   if (!is_new && !is_void && marks.seal() <= progress.sealed_through + kLeapMin) return;
   const Timestamp from = start_for(set, marks.seal(), is_new ? kEndOfTime : progress.demand.finals_after);
@@ -336,16 +347,22 @@ void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const M
   Pull pull = pull_for(lane == Lane::kBacklog ? Priority::kScan : Priority::kPane, moment);
   for (Progress* const one : sets) {
     Progress& progress = *one;
-    const Lane own = progress.phase != Phase::kLive || !progress.owed.empty() ? Lane::kBacklog
-                     : progress.is_large                                      ? Lane::kLargeFinals
-                                                                              : Lane::kFinals;
     const bool is_at_work =
         progress.phase != Phase::kRestoring && progress.sealed_through != kBeginningOfTime;
-    if (own == lane && is_at_work && !progress.is_sealing() &&
+    if (is_at_work && !progress.is_sealing() && seal_lane(progress, moment) == lane &&
         is_in_step(progress.changes, moment.clock.marks))
       add_to_seal(progress, moment, pull, effects);
   }
   start_round(Round::Kind::kSeal, lane, std::move(pull), moment, effects);
+}
+
+PullPlanner::Lane PullPlanner::seal_lane(const Progress& progress, const Moment& moment) const {
+  if (progress.phase != Phase::kLive || !progress.owed.empty()) return Lane::kBacklog;
+  const Timestamp seal = moment.clock.marks.seal();
+  // The sets that have their slices need only deltas.
+  const bool reads_much = is_busy_ && read_mark(moment) > seal && !reads_in_steps(progress, moment) &&
+                          !progress.is_reading() && progress.open.end() < progress.sealable_under(seal);
+  return progress.is_large || reads_much ? Lane::kLargeFinals : Lane::kFinals;
 }
 
 // Unless it has nothing to ask for.
@@ -355,7 +372,8 @@ void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pu
   const Timestamp from = progress.sealed_through;
   const Timestamp read_through = progress.open.end();
   Timestamp target = progress.sealable_under(marks.seal());
-  if (progress.reading && target > read_through) target = sealable(set, read_through);
+  if (target > read_through && (progress.is_reading() || reads_in_steps(progress, moment)))
+    target = sealable(set, read_through);
   target = std::max(target, from);
 
   const ChangesHeld& changes = progress.changes;
@@ -408,9 +426,9 @@ void PullPlanner::start_round(Round::Kind kind, Lane lane, Pull pull, const Mome
   last_round_ = next_round();
   pull.terms.is_apart = is_slow(pull.sets[0].set->id);
   pull.terms.together |= moment.now < together_until_;
-  lane_of(effects.rounds.emplace_back(last_round_, kind, lane, moment.now, std::move(pull),
-                                      last_erasure(moment.clock.marks)))
-      .is_busy = true;
+  effects.rounds.emplace_back(last_round_, kind, lane, moment.now, std::move(pull),
+                              last_erasure(moment.clock.marks));
+  ++lane_of(effects.rounds.back()).rounds;
 }
 
 PullPlanner::LaneState& PullPlanner::lane_of(const Round& round) {
@@ -423,6 +441,10 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
   const bool has_failed = !pulled || !pulled->is_consistent || (!is_refresh && !pulled->missing.empty());
   if (has_failed) lane_of(round).resting_until = moment.now + kRetryDelay;
   if (pulled && is_refresh) missing_ = pulled->missing;
+  if (!has_failed && round.kind == Round::Kind::kSlice) {
+    std::optional<size_t>& bytes = lane_of(round).slice_bytes;
+    bytes = std::max(bytes_of(pulled->sets), bytes.value_or(0) / 4 * 3);
+  }
 
   std::vector<Edit> edits;
   for (size_t i = 0; i < round.pull.sets.size(); ++i) {
@@ -446,13 +468,16 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
       if (asked.range.end - asked.range.begin >= kReadStep && asked.held.stale.empty())
         note_records(progress, found->panes, asked.range);
       edit = absorb_seal(progress, round, asked, *found, *pulled, moment);
-    } else if (progress.reading.end(round.id)) {
+    } else if (progress.is_reading() && progress.reading.front().round == round.id) {
       note_records(progress, found->panes, asked.open->slice);
       edit = absorb_slice(progress, round, asked.open->slice, *found, *pulled, moment);
     }
     if (edit) edits.push_back(std::move(*edit));
-    for (Awaited* awaited : {&progress.updating, &progress.reading, &progress.refreshing})
-      awaited->end(round.id);
+    progress.updating.end(round.id);
+    progress.refreshing.end(round.id);
+    // The slices after one that has come to nothing would leave a gap.
+    progress.reading.erase(std::ranges::find(progress.reading, round.id, &AwaitedSlice::round),
+                           progress.reading.end());
     progress.refreshes.end(round.id);
     progress.confirmations.end(round.id);
   }
@@ -511,7 +536,7 @@ Edit PullPlanner::absorb_update(Progress& progress, const Round& round, const Pu
   // Later panes may have been read before the erasure.
   if (edit.purges) {
     dropped = progress.open.drop_from(std::max(seal, through));
-    progress.reading = {};
+    progress.reading.clear();
   }
   return progress.finish(std::move(edit), is_empty(dropped) ? replaced : dropped);
 }
@@ -563,8 +588,14 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
 
 void PullPlanner::end(const Round& round, const Moment& moment) {
   LaneState& lane = lane_of(round);
-  invariant(std::exchange(lane.is_busy, false), "a round ends once");
+  invariant(lane.rounds > 0, "a round ends once");
+  --lane.rounds;
   lane.ended_at = moment.now;
+  if (round.kind == Round::Kind::kSlice) {
+    for (auto& [id, progress] : sets_) {
+      if (progress.adding == round.id) progress.adding = {};
+    }
+  }
   if (round.kind != Round::Kind::kRefresh) return;
   const bool rests = round.lane == Lane::kLargeRevisions && round.pull.terms.priority == Priority::kRevision;
   const Duration rest =

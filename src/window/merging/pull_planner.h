@@ -26,6 +26,9 @@
 // that finals never wait for revisions, small sets for large ones, or live sets for those that are catching
 // up. A set whose expressions are slow has lanes of its own. So have those that join the same dimensions,
 // since a dimension may be out of reach.
+//
+// Only a lane of slices has several rounds at once. Each waits for its slowest leader, which is seldom the
+// same one twice, so one at a time they would fall behind while every leader had time to spare.
 #pragma once
 
 #include "partition/clock/reading.h"
@@ -120,6 +123,7 @@ class PullPlanner {
     const partition::ClockReading& clock;
     Cadence cadence;
     Timestamp read_mark = kBeginningOfTime;
+    size_t slice_bytes_max = SIZE_MAX;  // For the answers that one lane waits for.
   };
 
   struct Round {
@@ -172,6 +176,8 @@ class PullPlanner {
 
   // Call after any change, and at `wake_at`.
   Effects step(const Moment& moment);
+  // Whether its answer must wait for an earlier slice, whose round has yet to end.
+  bool is_early(const Round& round) const;
   // There is no edit for a set whose answer has been overtaken.
   std::vector<Edit> absorb(const Round& round, Result<Pulled> pulled, const Moment& moment);
   // Frees the round's lane, once its edits have been applied or it has failed.
@@ -216,7 +222,8 @@ class PullPlanner {
   static constexpr Duration kUpdateStep = 4s;
 
   struct LaneState {
-    bool is_busy = false;
+    size_t rounds = 0;                  // That have yet to end.
+    std::optional<size_t> slice_bytes;  // Of the larger of its recent answers.
     Instant resting_until;
     Instant ended_at;
   };
@@ -246,12 +253,20 @@ class PullPlanner {
     Instant since;
   };
 
+  struct AwaitedSlice {
+    RoundId round;
+    Instant since;
+    Timestamp end;
+  };
+
   struct Progress {
     // As sealable(). Every step asks, and the watermark has mostly not moved past an edge.
     Timestamp sealable_under(Timestamp watermark) const;
     bool is_sealing() const { return updating && sealing_through.has_value(); }
     bool is_seal_due(Timestamp watermark) const { return sealable_under(watermark) > sealed_through; }
     bool is_refreshing_for_reader() const { return refreshing && refreshes.begun == refreshing.round; }
+    bool is_reading() const { return !reading.empty(); }
+    Timestamp asked_through() const { return is_reading() ? reading.back().end : open.end(); }
     // Asks for nothing yet.
     Pull::Set empty_request() const;
     // An edit that changes nothing yet.
@@ -293,7 +308,9 @@ class PullPlanner {
     Timestamp seal_target;                     // As far as the watermark would have let it go.
 
     OpenTime open{OpenPanes{{kBeginningOfTime, kBeginningOfTime}}};
-    Awaited reading;  // A slice.
+    std::vector<AwaitedSlice> reading;  // In order, from the end of `open` on.
+    RoundId adding{};                   // The last slice's round, until it ends.
+    bool is_taken_over = false;         // It has yet to catch up from another merger's panes.
     Instant slices_from;
     Duration rest_after_drop{};  // It grows while changes that no delta tells keep coming.
     Instant dropped_at;
@@ -338,6 +355,7 @@ class PullPlanner {
   LaneState& lane_of(const Round& round);
 
   void start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  Lane seal_lane(const Progress& progress, const Moment& moment) const;
   void add_to_seal(Progress& progress, const Moment& moment, Pull& pull, Effects& effects) const;
   Pull::Set& add_update(Progress& progress, Timestamp seal, const Moment& moment, Pull& pull) const;
   std::optional<Edit> absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked,
@@ -348,7 +366,12 @@ class PullPlanner {
                       Edit& edit) const;
 
   // These are in pull_planner_open.cpp.
-  void start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  static size_t rounds_max(Lane lane, const LaneState& state, const Moment& moment);
+  bool is_near_read_mark(const Progress& progress, const Moment& moment) const;
+  bool reads_in_steps(const Progress& progress, const Moment& moment) const;
+  TimeRange next_slice(const Progress& progress, const Moment& moment, Effects& effects) const;
+  // False if no set has one to ask for.
+  bool start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   void note_records(Progress& progress, std::span<const PackedPane> panes, TimeRange time);
   bool expects_busy_slice(const Progress& progress, const Moment& moment) const;
   std::optional<Edit> absorb_slice(Progress& progress, const Round& round, TimeRange slice, PanesFound& found,
@@ -376,8 +399,8 @@ class PullPlanner {
   Instant revises_from_;
   Instant together_until_;
   Timestamp raised_mark_ = kBeginningOfTime;  // See note_whole_tail().
-  bool is_busy_ = false;  // Whether any set is.
-  Instant slow_tails_until_;                   // A tail has lately taken long.
+  bool is_busy_ = false;                      // Whether any set is.
+  Instant slow_tails_until_;                  // A tail has lately taken long.
   uint32_t to_purge_ = 0;
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.

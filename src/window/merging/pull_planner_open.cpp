@@ -8,6 +8,13 @@ namespace {
 
 // A longer slice would hold up those of the sets that have kept up.
 constexpr Duration kLiveSliceMax = 30s;
+// Under way in one lane. With them a leader may fall behind by all the usual lead over the seal, and catch
+// up.
+constexpr size_t kSlicesMax = 8;
+// Until one has shown how large they are.
+constexpr size_t kFirstSlicesMax = 2;
+// Further behind the read mark, a set has no other shard to share with, and longer stretches cost less.
+constexpr Duration kStepsSpan = 2min;
 constexpr Duration kSliceRestMin = 5s;
 constexpr Duration kSliceRestMax = 1min;
 // A revision waits for the next slice only while that is on its way, or this likely to come.
@@ -36,38 +43,87 @@ uint64_t records_in(std::span<const PackedPane> panes) {
 
 }  // namespace
 
-void PullPlanner::start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment,
-                              Effects& effects) {
+size_t PullPlanner::rounds_max(Lane lane, const LaneState& state, const Moment& moment) {
+  if (lane != Lane::kSlices && lane != Lane::kLargeSlices) return 1;
+  if (!state.slice_bytes) return kFirstSlicesMax;
+  return std::clamp<size_t>(moment.slice_bytes_max / (*state.slice_bytes + 1), 1, kSlicesMax);
+}
+
+// Whether it lacks only slices that a busy table's other shards have lately asked for, or soon will.
+bool PullPlanner::is_near_read_mark(const Progress& progress, const Moment& moment) const {
+  return is_busy_ && read_mark(moment) > moment.clock.marks.seal() &&
+         progress.open.end() >= read_mark(moment) - kStepsSpan;
+}
+
+// It then reads kReadStep at a time, however late it is, and its seals wait for that. Any other range would
+// be scanned for this shard alone.
+bool PullPlanner::reads_in_steps(const Progress& progress, const Moment& moment) const {
+  return progress.phase == Phase::kLive && moment.now >= progress.slices_from &&
+         is_near_read_mark(progress, moment);
+}
+
+// Empty if it is not to ask for one now.
+TimeRange PullPlanner::next_slice(const Progress& progress, const Moment& moment, Effects& effects) const {
   const partition::ClockState& marks = moment.clock.marks;
-  if (read_mark(moment) <= marks.seal()) return;
-  Pull pull = pull_for(lane == Lane::kBacklog ? Priority::kScan : Priority::kPane, moment);
-  for (Progress* const one : sets) {
-    Progress& progress = *one;
-    const Timestamp from = progress.open.end();
-    // If the seal is well past it, finals would only wait for one more round.
-    if (progress.phase != Phase::kLive || progress.sealed_through == kBeginningOfTime ||
-        from >= read_mark(moment) || from < progress.sealable_under(marks.seal()) - kReadStep ||
-        !is_in_step(progress.changes, marks))
-      continue;
-    if (progress.reading || progress.is_refreshing_for_reader() ||
-        (progress.is_sealing() && progress.sealing_through > from))
-      continue;
-    if (moment.now < progress.slices_from) {
-      effects.wake_at = std::min(effects.wake_at, progress.slices_from);
-      continue;
-    }
-    // It is no longer than the seal is behind it, or finals might come to wait for it.
-    const Timestamp end = floor_to(from + std::max(kLivePaneMax, from - marks.seal()), kLivePaneMax);
-    const TimeRange slice = progress.stretches.first_of({from, std::min(end, read_mark(moment))});
+  const Timestamp from = progress.asked_through();
+  if (progress.phase != Phase::kLive || progress.sealed_through == kBeginningOfTime ||
+      from >= read_mark(moment) || !is_in_step(progress.changes, marks) ||
+      progress.is_refreshing_for_reader() || (progress.is_sealing() && progress.sealing_through > from))
+    return OpenTime::kNothing;
+  if (reads_in_steps(progress, moment))
+    return progress.stretches.first_of({from, floor_to(from, kReadStep) + kReadStep});
+
+  // If the seal is well past it, finals would only wait for one more round.
+  if (from < progress.sealable_under(marks.seal()) - kReadStep) return OpenTime::kNothing;
+  if (moment.now < progress.slices_from) {
+    effects.wake_at = std::min(effects.wake_at, progress.slices_from);
+    return OpenTime::kNothing;
+  }
+  // It is no longer than the seal is behind it, or finals might come to wait for it.
+  const Timestamp end = floor_to(from + std::max(kLivePaneMax, from - marks.seal()), kLivePaneMax);
+  const TimeRange slice = progress.stretches.first_of({from, std::min(end, read_mark(moment))});
+  // Each answer tells how long the next may be.
+  return progress.is_reading() && slice.end - slice.begin > kReadStep ? OpenTime::kNothing : slice;
+}
+
+bool PullPlanner::start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment,
+                              Effects& effects) {
+  if (read_mark(moment) <= moment.clock.marks.seal()) return false;
+  // Each step has a round of its own, the earliest first, so that every shard gets it from the same
+  // snapshots.
+  std::map<Timestamp, std::vector<std::pair<Progress*, TimeRange>>> rounds;
+  for (Progress* const progress : sets) {
+    const TimeRange slice = next_slice(*progress, moment, effects);
+    if (is_empty(slice)) continue;
     const Lane own = slice.end - slice.begin > kLiveSliceMax ? Lane::kBacklog
-                     : progress.is_large                     ? Lane::kLargeSlices
+                     : progress->is_large                    ? Lane::kLargeSlices
                                                              : Lane::kSlices;
-    if (own != lane) continue;
-    progress.reading = {next_round(), moment.now};
-    pull.sets.emplace_back(progress.empty_request()).open->slice = slice;
+    if (own == lane)
+      rounds[reads_in_steps(*progress, moment) ? slice.end : kEndOfTime].emplace_back(progress, slice);
+  }
+  if (rounds.empty()) return false;
+
+  Pull pull = pull_for(lane == Lane::kBacklog ? Priority::kScan : Priority::kPane, moment);
+  for (const auto& [progress, slice] : rounds.begin()->second) {
+    progress->reading.push_back({next_round(), moment.now, slice.end});
+    pull.sets.emplace_back(progress->empty_request()).open->slice = slice;
     pull.terms.level.read_through = std::max(pull.terms.level.read_through, slice.end);
   }
   start_round(Round::Kind::kSlice, lane, std::move(pull), moment, effects);
+  return true;
+}
+
+// Slices that have come together are added one by one, so that a seal can come between them.
+bool PullPlanner::is_early(const Round& round) const {
+  return round.kind == Round::Kind::kSlice &&
+         std::ranges::any_of(round.pull.sets, [&](const Pull::Set& asked) {
+           const auto known = sets_.find(asked.set->id);
+           if (known == sets_.end()) return false;
+           const Progress& progress = known->second;
+           const auto awaited = std::ranges::find(progress.reading, round.id, &AwaitedSlice::round);
+           return awaited != progress.reading.end() &&
+                  (awaited != progress.reading.begin() || progress.adding != RoundId());
+         });
 }
 
 void PullPlanner::note_records(Progress& progress, std::span<const PackedPane> panes, TimeRange time) {
@@ -79,10 +135,10 @@ void PullPlanner::note_records(Progress& progress, std::span<const PackedPane> p
 
 // However far the slices lag. A tail would then be long, and hold them up even more.
 bool PullPlanner::expects_busy_slice(const Progress& progress, const Moment& moment) const {
-  const bool is_due = progress.open.end() < read_mark(moment) && read_mark(moment) > moment.clock.marks.seal() &&
-                      moment.now >= progress.slices_from;
-  return is_busy_ && (progress.reading || is_due ||
-                       moment.now < progress.slice_at.value_or(progress.started_at) + kSliceGapMax);
+  const bool is_due = progress.open.end() < read_mark(moment) &&
+                      read_mark(moment) > moment.clock.marks.seal() && moment.now >= progress.slices_from;
+  return is_busy_ && (progress.is_reading() || is_due ||
+                      moment.now < progress.slice_at.value_or(progress.started_at) + kSliceGapMax);
 }
 
 std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& round, TimeRange slice,
@@ -98,6 +154,8 @@ std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& r
   if (slice.end < read_mark(moment)) progress.stretches.note_reply(slice, found, pulled.partitions);
   progress.is_large |= is_short && is_large(found.panes);
   progress.slice_at = moment.now;
+  progress.reading.erase(progress.reading.begin());
+  progress.adding = round.id;
   Edit edit = progress.edit(Edit::Kind::kSlice);
   edit.added = std::move(found.panes);
   const OpenTime::Source source{pulled.cut, OpenVersion::of(found.open), round.pull.terms.level.restated};
@@ -111,7 +169,7 @@ void PullPlanner::note_unknown_changes(Progress& progress, Instant now) {
       is_repeated ? std::clamp(2 * progress.rest_after_drop, kSliceRestMin, kSliceRestMax) : 0s;
   progress.dropped_at = now;
   progress.slices_from = std::max(progress.slices_from, now + progress.rest_after_drop);
-  progress.reading = {};
+  progress.reading.clear();
 }
 
 // On a busy table, a revision is made of the slices alone, just after one has come. Each record is then read
@@ -171,17 +229,19 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
   Refresh next{.is_probe = true};
   if (unavailable_since_) next.at = std::max(probe_at, *unavailable_since_ + kElectionTime);
   const auto consider = [&next](Refresh other) { next = other.at < next.at ? other : next; };
-  const Awaited& other = progress.is_sealing() ? progress.updating : progress.reading;
+  Awaited other = progress.is_sealing() ? progress.updating : Awaited();
+  if (!other && progress.is_reading()) other = {progress.reading[0].round, progress.reading[0].since};
   if (other) consider({.at = std::max(probe_at, other.since + kStuckAfter), .is_probe = true});
-  if (!progress.updating && progress.sealed_through != kBeginningOfTime && !progress.is_seal_due(marks.seal()))
+  if (!progress.updating && progress.sealed_through != kBeginningOfTime &&
+      !progress.is_seal_due(marks.seal()))
     consider({progress.refresh_at});
   if (progress.is_sealing() || !can_have_tail) return next;
 
   const Refresh revision = next_revision(progress, moment);
   // A tail would have the records of the slices that are on their way.
   const bool awaits_slices =
-      progress.reading || (progress.open.end() < read_mark(moment) - kLivePaneMax &&
-                           read_mark(moment) > marks.seal() && moment.now >= progress.slices_from);
+      progress.is_reading() || (progress.open.end() < read_mark(moment) - kLivePaneMax &&
+                                read_mark(moment) > marks.seal() && moment.now >= progress.slices_from);
   if (progress.refreshes.is_wanted && !awaits_slices)
     return {moment.now, progress.demand.revise_at != Instant::max(), true};
   if (revision.has_tail && awaits_slices) return next;

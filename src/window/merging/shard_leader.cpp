@@ -114,7 +114,8 @@ PullPlanner::Moment ShardLeader::moment() const {
           clock_->reading(),
           {clock_->time().earliest.time_since_epoch() - now.time_since_epoch(),
            std::max<Duration>(10ms, 1ms * nodes)},
-          table ? read_mark_of(clock_->reading(), table->options.lateness) : kBeginningOfTime};
+          table ? read_mark_of(clock_->reading(), table->options.lateness) : kBeginningOfTime,
+          context_.memory->limit_bytes / 4};
 }
 
 void ShardLeader::wake() {
@@ -366,6 +367,11 @@ void ShardLeader::refuse_excess(const PullPlanner::Round& round, Pulled& pulled)
 
 Task<> ShardLeader::run_round(PullPlanner::Round round) {
   Result<Pulled> pulled = co_await pull_for(round);
+  if (pulled && merger_.is_early(round)) {
+    Charge waiting(context_);
+    waiting.set(bytes_of(pulled->sets));
+    while (merger_.is_early(round)) co_await stepped_.wait();
+  }
   const Instant pulled_at = context_.runtime.now();
   for (size_t i = 0; pulled && i < pulled->sets.size(); ++i) {
     if (const auto set = sets_.find(round.pull.sets[i].set->id); set != sets_.end())
@@ -375,7 +381,8 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
   if (pulled && pulled->missing.empty() && pulled->is_consistent) co_await settle_removals(round, pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
-  const bool is_idle = !round.is_local && sets_.size() <= kPolledSetsMax &&
+  const bool is_idle =
+      !round.is_local && sets_.size() <= kPolledSetsMax &&
       std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty() && edit.deltas.empty(); });
   std::optional<Timestamp> through;
   std::vector<Task<>> tasks;

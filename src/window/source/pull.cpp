@@ -17,12 +17,6 @@ constexpr size_t kCombinedAtOnceBytes = size_t{512} << 10;
 constexpr size_t kPaneBytes = 512;
 constexpr size_t kReplyBytesMax = Network::kMessageBytesMax / 2;
 
-size_t bytes_of(std::span<const PanesFound> sets) {
-  size_t bytes = 0;
-  for (const PanesFound& found : sets) bytes += found.bytes();
-  return bytes;
-}
-
 void give_up_largest(std::span<PanesFound> sets) {
   *std::ranges::max_element(sets, {}, &PanesFound::bytes) = {.is_too_much = true};
 }
@@ -290,6 +284,12 @@ std::vector<Address> gatherers_of(partition::Router& router, const partition::Ta
   for (size_t branch = 0; branch < gatherers.size(); ++branch)
     gatherers[branch] = router.leader(table, branches.agent(branch, partition::gatherer_seed(shard.index)));
   return gatherers;
+}
+
+size_t bytes_of(std::span<const PanesFound> sets) {
+  size_t bytes = 0;
+  for (const PanesFound& found : sets) bytes += found.bytes();
+  return bytes;
 }
 
 void fit_in_message(std::span<PanesFound> sets) {

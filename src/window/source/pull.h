@@ -46,6 +46,7 @@ std::vector<Address> gatherers_of(partition::Router& router, const partition::Ta
 // Joins the panes that overlap. Not for the event loop.
 std::vector<PackedPane> combined(SharedPaneSet set, std::span<const PackedPane> parts);
 
+size_t bytes_of(std::span<const PanesFound> sets);
 // Gives up the largest sets until the rest fit in one message.
 void fit_in_message(std::span<PanesFound> sets);
 

@@ -225,6 +225,75 @@ TEST_F(Decisions, SlicesThatLagBringNoTailsAndOnlyEmptyProbes) {
   for (const Pull::Set& asked : step().at(Lane::kRevisions).pull.sets) EXPECT_FALSE(asked.open->tail);
 }
 
+class BusySlices : public Decisions {
+ protected:
+  void SetUp() override { add_with_slice({1min, 10s}, busy); }
+
+  std::vector<PullPlanner::Round> slices(size_t bytes_max = SIZE_MAX) {
+    PullPlanner::Moment limited = moment();
+    limited.slice_bytes_max = bytes_max;
+    std::vector<PullPlanner::Round> rounds = merger.step(limited).rounds;
+    std::erase_if(rounds, [](const PullPlanner::Round& round) { return round.lane != Lane::kSlices; });
+    return rounds;
+  }
+
+  // The second in which each of those begins.
+  static std::vector<int64_t> starts_of(std::span<const PullPlanner::Round> rounds) {
+    std::vector<int64_t> starts;
+    for (const PullPlanner::Round& round : rounds) {
+      const TimeRange slice = round.pull.sets.at(0).open->slice;
+      EXPECT_EQ(slice.end - slice.begin, kReadStep);
+      starts.push_back((slice.begin - kStart) / 1s);
+    }
+    return starts;
+  }
+
+  const PanesFound busy{.panes = {{{kStart, kStart + 10s}, 1'000'000}}};
+};
+
+TEST_F(BusySlices, AreAskedForWithoutWaitingAndAddedInOrder) {
+  read_mark = kStart + 15s;
+  const PullPlanner::Round first = slices().at(0);
+  read_mark = kStart + 25s;
+  const auto later = slices();
+  ASSERT_THAT(starts_of(later), ElementsAre(15, 20));
+  EXPECT_FALSE(merger.is_early(first));
+  EXPECT_TRUE(merger.is_early(later[0]));
+  EXPECT_EQ(answer(first, busy).size(), 1);
+  EXPECT_FALSE(merger.is_early(later[0]));
+  EXPECT_TRUE(merger.is_early(later[1]));
+}
+
+TEST_F(BusySlices, AreAskedForAgainFromOneThatHasFailed) {
+  read_mark = kStart + 25s;
+  const auto rounds = slices();
+  merger.absorb(rounds.at(1), Pulled{.is_consistent = false}, moment());
+  merger.end(rounds[1], moment());
+  EXPECT_FALSE(merger.is_early(rounds.at(2)));
+  EXPECT_THAT(answer(rounds[2], busy), IsEmpty());
+  now += 1s;
+  EXPECT_THAT(starts_of(slices()), ElementsAre(15, 20));
+}
+
+TEST_F(BusySlices, AreNoMoreThanFitInMemory) {
+  read_mark = kStart + 100s;
+  EXPECT_EQ(slices(0).size(), 1);
+  EXPECT_EQ(slices().size(), 7);
+}
+
+TEST_F(BusySlices, AreTheSameForAMergerThatTakesOverLateWhoseSealsReadNothing) {
+  merger = PullPlanner(1, {});
+  clock.marks.watermark = kStart + 40s;
+  read_mark = kStart + 65s;
+  const SharedPaneSet set = set_of({10s, 10s});
+  merger.add(set);
+  merger.restore(set->id, {{.range = {kStart - 10s, kStart}}, {1}, busy.panes}, moment());
+  const auto rounds = slices();
+  ASSERT_THAT(starts_of(rounds), ElementsAre(0, 5));
+  for (const PullPlanner::Round& round : rounds) answer(round, busy);
+  EXPECT_EQ(step().at(Lane::kFinals).pull.sets.at(0).range, (TimeRange{kStart + 10s, kStart + 10s}));
+}
+
 TEST_F(Decisions, ABusyTableHasNoTailsForAMissingPartitionUntilTheClockHasLongLackedIt) {
   const PaneSetId set = add_with_slice({1min, 10s}, {.panes = {{{kStart, kStart + 10s}, 1'000'000}}});
   const auto has_tail_after = [&](Duration wait) {

@@ -130,5 +130,93 @@ TEST_P(SlowMachine, AddsNoScans) {
 // At a quarter of the speed, it has no time to spare.
 INSTANTIATE_TEST_SUITE_P(Slowness, SlowMachine, testing::Values(1, 3, 4));
 
+// Every slice has a leader that takes ten times as long as the others, and each has time to spare on average.
+class UnevenLeaders : public ClusterTest {
+ protected:
+  static constexpr Duration kLateness = 30s;
+  static constexpr Duration kSlide = 5s;
+
+  void SetUp() override {
+    costs = {.cores = 2, .counted = {{"window_records_scanned_total", 50ms}, {"stolen_seconds", 1s}}};
+    view_tuning.busy_slice_records /= 1000;
+    form(16, 1, {.lateness = kLateness});
+    create({.window = {20s, kSlide}, .keys = {"meter"}});
+    create({.window = {1min, 10s}, .keys = {"district"}});
+    subscribe(0, all_views());
+    tasks.emplace().spawn(feed());
+    world->run_for(40s);
+  }
+
+  void TearDown() override {
+    tasks.reset();
+    ClusterTest::TearDown();
+  }
+
+  Task<> feed() {
+    for (TaskScope requests;; co_await sleep(router->runtime(), 500ms)) requests.spawn(send());
+  }
+
+  Task<> send() {
+    const Timestamp now = world->wall_time();
+    std::vector<Record> some;
+    for (Duration ago = 500ms; ago > 0s; ago -= 12500us)
+      some.emplace_back(random_record(world->random(), now - ago)).meter = ++meters % 2000;
+    records.insert(records.end(), some.begin(), some.end());
+    feed::Request request = client->begin(table, "north");
+    co_await request.write(batch_of(some), feed::Request::kForever);
+    try {
+      co_await request.finish({feed::Progress::Kind::kStated, now - kLateness});
+    } catch (const Error& error) {
+      EXPECT_TRUE(error.is(sqlstate::kUnavailable)) << error.message();
+    }
+  }
+
+  // Simulated workers have no priorities, so on a merger or the subscriber's node this would hold up the
+  // finals themselves.
+  void slow_one_leader() {
+    while (true) {
+      const size_t node = 1 + world->random().below(nodes.size() - 1);
+      if (!nodes[node].machine->running() || world->elapsed() < spared_until[node]) continue;
+      Metrics& metrics = nodes[node].machine->runtime().metrics();
+      if (metrics["window_cells_merged_total"] > 0) continue;
+      metrics["stolen_seconds"] += 12;
+      spared_until[node] = world->elapsed() + 25s;
+      return;
+    }
+  }
+
+  // Returns how late the latest final was.
+  Duration run_unevenly_for(Duration duration) {
+    Duration latest{};
+    for (int second = 0; second < duration / 1s; ++second, world->run_for(1s)) {
+      if (second % 5 == 0) slow_one_leader();
+      const Timestamp due = told[views[0].def->id].final_through + kSlide + kLateness;
+      latest = std::max(latest, world->wall_time() - due);
+    }
+    return latest;
+  }
+
+  std::optional<TaskScope> tasks;
+  std::map<size_t, Duration> spared_until;
+  int64_t meters = 0;
+};
+
+TEST_F(UnevenLeaders, LeaveFinalsOnTime) {
+  EXPECT_LE(run_unevenly_for(2min), 2s);
+  EXPECT_LT(metric("window_records_scanned_total"), std::ssize(records) * 21 / 20);
+  tasks.reset();
+  for (const TestView& view : views) expect_finals(view);
+}
+
+TEST_F(UnevenLeaders, LetAMovedMergerCatchUpFromWhatTheyHaveScanned) {
+  run_unevenly_for(40s);
+  nodes[std::max<size_t>(merger_of(views[0].def), 1)].machine->kill();
+  run_unevenly_for(40s);
+  EXPECT_LE(run_unevenly_for(40s), 2s);
+  EXPECT_LT(metric("window_records_scanned_total"), std::ssize(records) * 11 / 10);
+  tasks.reset();
+  for (const TestView& view : views) expect_finals(view);
+}
+
 }  // namespace
 }  // namespace millrace::window
