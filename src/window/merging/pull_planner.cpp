@@ -591,11 +591,6 @@ void PullPlanner::end(const Round& round, const Moment& moment) {
   invariant(lane.rounds > 0, "a round ends once");
   --lane.rounds;
   lane.ended_at = moment.now;
-  if (round.kind == Round::Kind::kSlice) {
-    for (auto& [id, progress] : sets_) {
-      if (progress.adding == round.id) progress.adding = {};
-    }
-  }
   if (round.kind != Round::Kind::kRefresh) return;
   const bool rests = round.lane == Lane::kLargeRevisions && round.pull.terms.priority == Priority::kRevision;
   const Duration rest =

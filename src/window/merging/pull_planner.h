@@ -80,6 +80,8 @@ struct Edit {
   };
 
   bool is_of_sealed_panes() const { return kind != Kind::kSlice && kind != Kind::kOpen; }
+  // Takes over the next edit if both are small slices. So a merger that is behind catches up in few steps.
+  bool join(Edit& next);
 
   PaneSetId set;
   Kind kind;
@@ -176,7 +178,7 @@ class PullPlanner {
 
   // Call after any change, and at `wake_at`.
   Effects step(const Moment& moment);
-  // Whether its answer must wait for an earlier slice, whose round has yet to end.
+  // Whether its answer must wait for that of an earlier slice.
   bool is_early(const Round& round) const;
   // There is no edit for a set whose answer has been overtaken.
   std::vector<Edit> absorb(const Round& round, Result<Pulled> pulled, const Moment& moment);
@@ -309,7 +311,6 @@ class PullPlanner {
 
     OpenTime open{OpenPanes{{kBeginningOfTime, kBeginningOfTime}}};
     std::vector<AwaitedSlice> reading;  // In order, from the end of `open` on.
-    RoundId adding{};                   // The last slice's round, until it ends.
     bool is_taken_over = false;         // It has yet to catch up from another merger's panes.
     Instant slices_from;
     Duration rest_after_drop{};  // It grows while changes that no delta tells keep coming.

@@ -43,6 +43,16 @@ uint64_t records_in(std::span<const PackedPane> panes) {
 
 }  // namespace
 
+bool Edit::join(Edit& next) {
+  if (kind != Kind::kSlice || next.kind != Kind::kSlice || is_large(added) || is_large(next.added))
+    return false;
+  std::ranges::move(next.added, std::back_inserter(added));
+  dropped = hull(dropped, next.dropped);
+  open = std::move(next.open);
+  refreshed_by = next.refreshed_by;
+  return true;
+}
+
 size_t PullPlanner::rounds_max(Lane lane, const LaneState& state, const Moment& moment) {
   if (lane != Lane::kSlices && lane != Lane::kLargeSlices) return 1;
   if (!state.slice_bytes) return kFirstSlicesMax;
@@ -113,17 +123,13 @@ bool PullPlanner::start_slice(Lane lane, std::span<Progress* const> sets, const 
   return true;
 }
 
-// Slices that have come together are added one by one, so that a seal can come between them.
 bool PullPlanner::is_early(const Round& round) const {
-  return round.kind == Round::Kind::kSlice &&
-         std::ranges::any_of(round.pull.sets, [&](const Pull::Set& asked) {
-           const auto known = sets_.find(asked.set->id);
-           if (known == sets_.end()) return false;
-           const Progress& progress = known->second;
-           const auto awaited = std::ranges::find(progress.reading, round.id, &AwaitedSlice::round);
-           return awaited != progress.reading.end() &&
-                  (awaited != progress.reading.begin() || progress.adding != RoundId());
-         });
+  return std::ranges::any_of(round.pull.sets, [&](const Pull::Set& asked) {
+    const auto known = sets_.find(asked.set->id);
+    if (known == sets_.end()) return false;
+    const std::vector<AwaitedSlice>& reading = known->second.reading;
+    return std::ranges::count(reading, round.id, &AwaitedSlice::round) > 0 && reading[0].round != round.id;
+  });
 }
 
 void PullPlanner::note_records(Progress& progress, std::span<const PackedPane> panes, TimeRange time) {
@@ -155,7 +161,6 @@ std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& r
   progress.is_large |= is_short && is_large(found.panes);
   progress.slice_at = moment.now;
   progress.reading.erase(progress.reading.begin());
-  progress.adding = round.id;
   Edit edit = progress.edit(Edit::Kind::kSlice);
   edit.added = std::move(found.panes);
   const OpenTime::Source source{pulled.cut, OpenVersion::of(found.open), round.pull.terms.level.restated};

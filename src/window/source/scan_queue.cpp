@@ -54,8 +54,7 @@ ScanQueue::ScanQueue(const Context& context)
     : context_(context),
       growth_(context),
       history_(context.runtime, kHistoryScansMax),
-      history_apart_(context.runtime, kHistoryScansApartMax),
-      leisure_(context.runtime, 1) {}
+      history_apart_(context.runtime, kHistoryScansApartMax) {}
 
 // Null if it fits no batch.
 std::shared_ptr<ScanQueue::Batch> ScanQueue::join(const Order& order) {
@@ -64,6 +63,8 @@ std::shared_ptr<ScanQueue::Batch> ScanQueue::join(const Order& order) {
     Order& all = batch->order;
     if (all.table != order.table || all.urgency != order.urgency || !are_same(all.views, order.views))
       continue;
+    // An earlier slice must not wait for a later one.
+    if (order.urgency == Urgency::kBases && all.passes[0]->range != order.passes[0]->range) continue;
     all.passes.insert(all.passes.end(), order.passes.begin(), order.passes.end());
     return batch;
   }
@@ -106,13 +107,12 @@ Task<> ScanQueue::run(Batch& batch) {
   const auto is_open = [&] { return std::ranges::any_of(open_, is_this); };
   if (is_open()) co_await sleep(context_.runtime, kGatherFor);
   Turns::Turn turn;
-  const auto can_wait = [&] { return order.urgency == Urgency::kBases && has_time_to_spare(batch); };
   if (order.urgency == Urgency::kHistory) {
     turn = co_await (order.is_apart ? history_apart_ : history_).take();
-  } else if (is_open() && can_wait()) {
-    turn = co_await leisure_.take();
+  } else if (is_open() && order.urgency == Urgency::kBases) {
+    turn = co_await bases_.try_emplace(order.table, context_.runtime, 1).first->second.take();
   }
-  bool is_at_leisure = !order.is_apart && can_wait();
+  bool is_at_leisure = !order.is_apart && order.urgency == Urgency::kBases && has_time_to_spare(batch);
   std::erase_if(open_, is_this);
 
   // Slow sets share the workers.
@@ -125,7 +125,6 @@ Task<> ScanQueue::run(Batch& batch) {
   if (order.urgency == Urgency::kBases) {
     pace.step_priority = [&] {
       is_at_leisure = is_at_leisure && has_time_to_spare(batch);
-      if (!is_at_leisure) turn = nullptr;
       return is_at_leisure ? Priority::kScan : finals_running_ > 0 ? Priority::kRevision : Priority::kPane;
     };
   }

@@ -137,7 +137,7 @@ class UnevenLeaders : public ClusterTest {
   static constexpr Duration kSlide = 5s;
 
   void SetUp() override {
-    costs = {.cores = 2, .counted = {{"window_records_scanned_total", 50ms}, {"stolen_seconds", 1s}}};
+    costs = {.cores = 2, .counted = {{"window_records_scanned_total", 70ms}, {"stolen_seconds", 1s}}};
     view_tuning.busy_slice_records /= 1000;
     form(16, 1, {.lateness = kLateness});
     create({.window = {20s, kSlide}, .keys = {"meter"}});
@@ -179,8 +179,8 @@ class UnevenLeaders : public ClusterTest {
       if (!nodes[node].machine->running() || world->elapsed() < spared_until[node]) continue;
       Metrics& metrics = nodes[node].machine->runtime().metrics();
       if (metrics["window_cells_merged_total"] > 0) continue;
-      metrics["stolen_seconds"] += 12;
-      spared_until[node] = world->elapsed() + 25s;
+      metrics["stolen_seconds"] += 16;
+      spared_until[node] = world->elapsed() + 35s;
       return;
     }
   }
