@@ -211,7 +211,8 @@ TEST_F(UnevenLeaders, LeaveFinalsOnTime) {
 TEST_F(UnevenLeaders, LetAMovedMergerCatchUpFromWhatTheyHaveScanned) {
   run_unevenly_for(40s);
   nodes[std::max<size_t>(merger_of(views[0].def), 1)].machine->kill();
-  run_unevenly_for(40s);
+  // The successor may be among the slow, and the heirs of its partitions have to read their slices again.
+  EXPECT_LE(run_unevenly_for(1min), 30s);
   EXPECT_LE(run_unevenly_for(40s), 2s);
   EXPECT_LT(metric("window_records_scanned_total"), std::ssize(records) * 11 / 10);
   tasks.reset();
