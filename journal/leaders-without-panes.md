@@ -42,6 +42,33 @@ Now probes are empty, tails wait for slices, and a busy table's revision asks no
 
 The second run lasted two minutes, and showed two more. When a slow leader missed a probe, every set asked for a tail without it, which took 42 to 68 cores for good. And leaders had forgotten the slices that a shard's new merger asked for again.
 
+## Rounds that waited for each other
+
+In the next two runs, finals were 10 to 35 s late while the machines were 44% idle. A merger read one slice at a time, and each round waited for its slowest leader. That was seldom the same one, and took 5 to 17 s, where the median took 1 to 2 s and a slice came every 4.2 s.
+So the lead of 25 s over the seal was spent within a minute. A shard that lagged then asked for other ranges than the rest, and its seals read their own time, which the slowest leaders scanned again.
+
+| option | why it was taken or left |
+|---|---|
+| Longer slices when behind | We had that. It makes up for a stall of 12 s in each period, but not of 16 s, and shards that drift cut time differently |
+| Leaders scan the next slices unasked | Not built. A leader would have to guess the sets and log the read mark itself, and gathering and merging would still go one round at a time |
+| Several slices under way, each of the same 5 s on every shard | Taken. It needs no new message |
+
+`UnevenLeaders` has 16 nodes, of which another stalls for 16 s in every period of 5 s. A slice otherwise takes each 1.75 s.
+
+| | one at a time | several |
+|---|--:|--:|
+| The latest final in two minutes | 34 s | 0.2 s |
+| The latest in the minute after a merger dies | 34 s | 23 s |
+| The latest in the 40 s after that | 33 s | 0.2 s |
+| Scans of each record, with that death | behind | 1.03 |
+
+In the 23 s, the successor was itself stalled, and had inherited a partition. A leader's scans serve only the same set of partitions, so it read its slices again. With stalls of 12 s, the figures after the death were 20 s and 3 s.
+
+We first added waiting slices one by one, so that a seal could come between them. A merger on a saturated node then fell behind for good: `SlowMachine` at a quarter of the speed was 56 s late after two minutes, where it had been 21 s.
+Now slices that wait for their turn are joined, and leaders scan one at a time. With both it is 26 s late; we did not measure them apart.
+
+It does not help a leader that is too slow on average, and costs such a one more. After four minutes that test is 63 s late against 43 s, and has scanned each straggler 3.1 times against 1.2, since more seals run. Only moving partitions away mends that.
+
 ## What it costs
 
 | table | scans of each record, in `slowdown_test.cpp` |
