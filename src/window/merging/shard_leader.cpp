@@ -114,7 +114,8 @@ PullPlanner::Moment ShardLeader::moment() const {
           clock_->reading(),
           {clock_->time().earliest.time_since_epoch() - now.time_since_epoch(),
            std::max<Duration>(10ms, 1ms * nodes)},
-          table ? read_mark_of(clock_->reading(), table->options.lateness) : kBeginningOfTime};
+          table ? read_mark_of(clock_->reading(), table->options.lateness) : kBeginningOfTime,
+          context_.memory->limit_bytes / 4};
 }
 
 void ShardLeader::wake() {
@@ -366,6 +367,11 @@ void ShardLeader::refuse_excess(const PullPlanner::Round& round, Pulled& pulled)
 
 Task<> ShardLeader::run_round(PullPlanner::Round round) {
   Result<Pulled> pulled = co_await pull_for(round);
+  if (pulled && merger_.is_early(round)) {
+    Charge waiting(context_);
+    waiting.set(bytes_of(pulled->sets));
+    while (merger_.is_early(round)) co_await stepped_.wait();
+  }
   const Instant pulled_at = context_.runtime.now();
   for (size_t i = 0; pulled && i < pulled->sets.size(); ++i) {
     if (const auto set = sets_.find(round.pull.sets[i].set->id); set != sets_.end())
@@ -431,10 +437,14 @@ Task<> ShardLeader::apply(SharedSet set, Edit edit) {
     set->cost->begin_job(context_.runtime.now());
     working = on_release([&runtime = context_.runtime, cost = set->cost] { cost->end_job(runtime.now()); });
   }
+  const bool is_joined = set->last_edit && set->last_edit->join(edit);
+  const auto own = is_joined ? nullptr : set->last_edit = std::make_shared<Edit>(std::move(edit));
   const Turns::Turn turn = co_await set->edits.take();
-  if (edit.kind == Edit::Kind::kSeal && set->holding.sealed.end != kBeginningOfTime)
-    set->cost->add_sealed(edit.sealed.end - set->holding.sealed.end);
-  co_await apply_in_turn(*set, std::move(edit));
+  if (is_joined) co_return;
+  if (set->last_edit == own) set->last_edit = nullptr;
+  if (own->kind == Edit::Kind::kSeal && set->holding.sealed.end != kBeginningOfTime)
+    set->cost->add_sealed(own->sealed.end - set->holding.sealed.end);
+  co_await apply_in_turn(*set, std::move(*own));
 }
 
 Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
@@ -578,6 +588,7 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
            ((revises && Cadence::has_come(view.outlet->revise_at, round.started)) ||
             std::ranges::any_of(view.outlet->result_log.provisional(), is_outdated));
   };
+  set->last_edit = nullptr;
   Turns::Turn edit_turn = co_await set->edits.take();
   co_await apply_in_turn(*set, std::move(edit));
   std::vector<Served> due = followed(*set);

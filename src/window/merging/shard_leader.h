@@ -79,7 +79,8 @@ class ShardLeader {
     Publisher publisher;
     Restater restater;
     std::set<ViewId> views;
-    Turns edits;  // For each edit, with the finals that follow from it.
+    Turns edits;                      // For each edit, with the finals that follow from it.
+    std::shared_ptr<Edit> last_edit;  // While it waits for its turn.
     Turns revisions;
     OpenVersion revised;  // Of all its open panes, at the last revision.
     bool wants_publishing = false;
