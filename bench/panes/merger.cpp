@@ -15,6 +15,7 @@
 #include "window/panes/assembler.h"
 #include "window/scan/scan.h"
 #include "window/source/pass.h"
+#include "window/subscribe/render.h"
 
 namespace millrace::bench {
 namespace {
@@ -156,13 +157,43 @@ class Merged {
       const Stopwatch watch(figures[is_final ? "ns sliding to finals" : "ns sliding"]);
       slider.move_to(panes, window);
     }
-    const Stopwatch watch(figures[is_final ? "ns results of finals" : "ns results"]);
-    for (auto& result :
-         (is_final ? track.finals : track.revisions).assemble(panes, slider, window, status, track.views)) {
-      figures["rows"] += result->rows.rows;
-      const SharedWindowVersion version = encoded(std::move(*result), {}, SIZE_MAX);
-      if (is_final) figures["digest of finals"] += checksum(version->pieces[0].result.view()) % 1000;
+    const std::string kind = is_final ? "finals" : "revisions";
+    std::vector<SharedWindowVersion> versions;
+    {
+      const Stopwatch watch(figures[is_final ? "ns results of finals" : "ns results"]);
+      for (auto& result :
+           (is_final ? track.finals : track.revisions).assemble(panes, slider, window, status, track.views)) {
+        figures["rows"] += result->rows.rows;
+        figures["rows of " + kind] += result->rows.rows;
+        versions.push_back(encoded(std::move(*result), {}, SIZE_MAX));
+      }
     }
+    for (size_t i = 0; i < versions.size(); ++i) {
+      const Bytes& piece = versions[i]->pieces[0].result;
+      figures["bytes of " + kind] += piece.size();
+      if (is_final) figures["digest of finals"] += checksum(piece.view()) % 1000;
+      deliver(*track.views[i]->view, *versions[i], kind);
+    }
+  }
+
+  // What one subscriber's node does with it.
+  void deliver(const View& view, const WindowVersion& version, const std::string& kind) {
+    Delivery delivery{.json = true};
+    {
+      const Stopwatch watch(figures["ns decoding " + kind]);
+      delivery.window_version = decoded(view, version);
+    }
+    const std::pair key(view.id(), version.result.window.end);
+    const SharedWindowVersion previous = std::exchange(revised_[key], delivery.window_version);
+    if (is_closed(delivery.window_version->result.status)) {
+      revised_.erase(key);
+    } else {
+      delivery.previous = previous;
+    }
+    if (!delivery.previous && delivery.window_version->result.rows.rows == 0) return;
+    const Stopwatch watch(figures["ns rendering " + kind]);
+    for (const EventPtr& event : render(view, {}, delivery).events)
+      figures["bytes of JSON of " + kind] += event->json.size();
   }
 
   PlannedSet planned_;
@@ -170,6 +201,7 @@ class Merged {
   MergedPanes panes_;
   std::map<WindowSpec, Track> tracks_;
   std::vector<PaneId> copied_;
+  std::map<std::pair<ViewId, Timestamp>, SharedWindowVersion> revised_;
 };
 
 // One gatherer's readings, and the panes that it makes of them.
@@ -258,6 +290,10 @@ void report(std::list<Merged>& sets, double records, int64_t top) {
     fmt::print("{:.0f} MB, {:.0f} when full: {}\n", set.figures["MB"],
                set.figures["MB"] + set.figures["MB sealed when full"] - set.figures["MB sealed"],
                set.first_sql());
+  sets.sort([](Merged& a, Merged& b) { return a.figures["rows"] > b.figures["rows"]; });
+  for (Merged& set : sets | std::views::take(top))
+    fmt::print("{:.0f} rows of finals, {:.0f} of revisions: {}\n", set.figures["rows of finals"],
+               set.figures["rows of revisions"], set.first_sql());
 }
 
 void run(Options options, const std::string& words) {
