@@ -27,6 +27,7 @@ PHASES = {
     "pulled": "Mergers have every answer",
     "merged": "Mergers have published",
     "combined": "Subscribers' nodes have the finals",
+    "sent": "They have made the last of their JSON",
 }
 
 

@@ -168,7 +168,9 @@ class PullPlanner {
   // See PullTerms::together.
   void pull_together_until(Instant until) { together_until_ = until; }
   void drop_revisions_until(Instant until) { revises_from_ = until; }
+  // Those of a busy table need no scan, and only become rarer.
   bool drops_revisions(Instant now) const { return now < revises_from_; }
+  bool is_busy() const { return busy_through_ > kBeginningOfTime && busy_through_ + kReadStep >= sliced_through_; }
 
   // Call after any change, and at `wake_at`.
   Effects step(const Moment& moment);
@@ -362,7 +364,6 @@ class PullPlanner {
 
   void note_whole_tail(Progress& progress, const Round& round, uint64_t records, const Moment& moment);
   Timestamp read_mark(const Moment& moment) const { return std::max(moment.read_mark, raised_mark_); }
-  bool is_busy() const { return busy_through_ > kBeginningOfTime && busy_through_ + kReadStep >= sliced_through_; }
   bool is_missing_some() const { return !missing_.empty() || unavailable_since_; }
   RoundId next_round() const { return RoundId{std::to_underlying(last_round_) + 1}; }
 

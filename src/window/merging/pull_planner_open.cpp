@@ -118,15 +118,16 @@ void PullPlanner::note_unknown_changes(Progress& progress, Instant now) {
 PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const Moment& moment) const {
   const partition::ClockState& marks = moment.clock.marks;
   if (progress.demand.revise_at == Instant::max()) return {};
-  Refresh next{.revises = true, .has_tail = true};
+  const bool is_of_slices =
+      expects_busy_slice(progress, moment) && (progress.demand.revise_every >= kReadStep ||
+                                               moment.now < slow_tails_until_ || drops_revisions(moment.now));
+  Refresh next{.revises = true, .has_tail = !is_of_slices};
   // While finals lag, only an erasure is worth a round.
   if (is_warm(*progress.set, progress.sealed_through, marks.seal()))
-    next.at = std::max({progress.demand.revise_at, progress.revises_from, revises_from_});
+    next.at = std::max({progress.demand.revise_at, progress.revises_from, is_of_slices ? Instant() : revises_from_});
 
   const Instant last = progress.slice_at.value_or(progress.started_at);
-  if (expects_busy_slice(progress, moment) &&
-      (progress.demand.revise_every >= kReadStep || moment.now < slow_tails_until_)) {
-    next.has_tail = false;
+  if (is_of_slices) {
     // Its copy may lack records that the last merger has shown.
     if (!progress.slice_at) return {std::max(last + kSliceGapMax, moment.now + kSkew)};
     // The slice of that moment may have come just before it.

@@ -20,7 +20,9 @@ constexpr size_t kRevisionsBytes = size_t{2} << 20;
 void trim(ResultLog& result_log, const Context& context) {
   const Instant now = context.runtime.now();
   result_log.trim(now - kFinalsKeptFor);
-  result_log.trim(now - kFinalsKeptWhenShort, context.memory->is_short() ? 0 : kViewBytesMax);
+  // A shard that catches up gives several large finals at once. Any that is dropped must be computed again.
+  const size_t bytes_max = std::max(kViewBytesMax, context.memory->room_bytes() / 8);
+  result_log.trim(now - kFinalsKeptWhenShort, context.memory->is_short() ? 0 : bytes_max);
 }
 
 bool Outlet::wants_revisions() const {

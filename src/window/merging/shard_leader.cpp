@@ -26,6 +26,9 @@ constexpr size_t kRowBytes = 88;
 constexpr size_t kTestedRowBytes = 16;
 // An idle table is polled for its first records, unless that costs the leaders this many sets each time.
 constexpr size_t kPolledSetsMax = 100;
+// Between a busy table's revisions while a node is short of processors. With the wait for a slice, subscribers
+// then get one at least every 30 s.
+constexpr Duration kOverloadedPeriod = 15s;
 constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kConfirmationPause = 500ms;
 // Or the rounds of other readers would take the shards apart again.
@@ -564,7 +567,8 @@ Task<> ShardLeader::publish_soon(SharedSet set) {
 
 Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle) {
   const bool is_whole = merger_.missing().empty();
-  const bool revises = !merger_.drops_revisions(context_.runtime.now());
+  const bool is_overloaded = merger_.drops_revisions(context_.runtime.now());
+  const bool revises = !is_overloaded || merger_.is_busy();
   const auto [due_at, erasure] = edit.revision.value();
   const auto is_due = [&](const Served& view) {
     const auto is_outdated = [&](const auto& window_version) {
@@ -618,6 +622,8 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
     // Revisions that the shards make at different moments would never agree.
     if (has_moves && changed.contains(binding->view->id()))
       outlet->revise_at = cadence.after(due_at, step, period);
+    if (is_overloaded && period < kOverloadedPeriod)
+      outlet->revise_at = cadence.after(due_at, period, kOverloadedPeriod);
   }
   note_demand(*set);
 }

@@ -8,6 +8,20 @@ namespace {
 
 constexpr Duration kPatience = 8s;
 
+Task<> ask_merger(const Context& context, ReadPage request, Future<Result<Bytes>> answer) {
+  const partition::TableId table = request.role.table;
+  const partition::PartitionId group = partition::shard_group(request.role.shard.value().index);
+  try {
+    std::optional<Bytes> page = co_await partition::ask_role(context.router, table, group, kPatience,
+                                                             kAnswerTimeMax, [&] { return request; });
+    if (!page) throw partition::unreachable(*context.router.table(table), std::array{group});
+    answer.set(std::move(*page));
+  } catch (const Error& error) {
+    answer.set(
+        std::unexpected(error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error));
+  }
+}
+
 }  // namespace
 
 PageReader::PageReader(const Context& context, SharedView view, SharedWindowVersion window_version)
@@ -18,9 +32,15 @@ PageReader::PageReader(const Context& context, SharedView view, SharedWindowVers
   if (window_version_->saved) saved_.emplace(context, view_, window_version_);
 }
 
+size_t PageReader::Part::row_count() const {
+  size_t count = 0;
+  for (const WindowResult& some : rows) count += some.rows.rows;
+  return count;
+}
+
 bool PageReader::has_more() const {
   return (saved_ && saved_->has_more()) ||
-         std::ranges::any_of(shards_, [](const Part& shard) { return shard.rows.rows.rows > 0; }) ||
+         std::ranges::any_of(shards_, [](const Part& shard) { return shard.row_count() > 0; }) ||
          std::ranges::any_of(std::views::iota(size_t{0}, shards_.size()),
                              [&](size_t index) { return has_pages_left(index); });
 }
@@ -31,35 +51,44 @@ bool PageReader::has_pages_left(size_t index) const {
   return !piece.result.empty() && shards_[index].next_page < std::max(piece.pages, 1U);
 }
 
+void PageReader::ask_ahead(uint32_t index) {
+  const WindowResult& window = window_version_->result;
+  Part& shard = shards_[index];
+  const ReadPage request{{view_->table(), Shard{index, static_cast<uint32_t>(shards_.size())}},
+                         view_->id(),
+                         window.window.end,
+                         is_closed(window.status),
+                         window_version_->pieces[index].basis,
+                         shard.next_page};
+  asking_->spawn(ask_merger(context_, request, shard.ahead.emplace(context_.runtime)));
+}
+
+Task<Bytes> PageReader::page_from_merger(uint32_t index) {
+  std::optional<Future<Result<Bytes>>>& ahead = shards_[index].ahead;
+  // A failure may be long past, if the rows before were taken slowly.
+  if (ahead && ahead->ready()) {
+    Result<Bytes> page = co_await std::exchange(ahead, {}).value();
+    if (page) co_return std::move(*page);
+  }
+  if (!ahead) ask_ahead(index);
+  co_return or_throw(co_await std::exchange(ahead, {}).value());
+}
+
 Task<> PageReader::fetch(uint32_t index) {
   const Piece& piece = window_version_->pieces[index];
-  const WindowResult& window = window_version_->result;
-  std::optional<Bytes> page = piece.result;
+  Bytes page = piece.result;
   if (window_version_->spool) {
     size_t number = shards_[index].next_page;
     for (const Piece& earlier : std::span(window_version_->pieces).first(index)) number += earlier.pages;
     page = co_await offload(context_.runtime, Priority::kScan,
                             [spool = window_version_->spool, number] { return spool->read(number); });
   } else if (piece.pages > 0) {
-    const ReadPage request{{view_->table(), Shard{index, static_cast<uint32_t>(shards_.size())}},
-                           view_->id(),
-                           window.window.end,
-                           is_closed(window.status),
-                           piece.basis,
-                           shards_[index].next_page};
-    try {
-      page = co_await partition::ask_role(context_.router, view_->table(), partition::shard_group(index),
-                                          kPatience, kAnswerTimeMax, [&] { return request; });
-    } catch (const Error& error) {
-      throw error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
-    }
-    if (!page)
-      throw partition::unreachable(*context_.router.table(view_->table()),
-                                   std::array{partition::shard_group(index)});
+    page = co_await page_from_merger(index);
   }
-  shards_[index].rows =
-      co_await offload(context_.runtime, Priority::kScan, [page] { return from_bytes<WindowResult>(*page); });
+  shards_[index].rows.push_back(
+      co_await offload(context_.runtime, Priority::kScan, [page] { return from_bytes<WindowResult>(page); }));
   ++shards_[index].next_page;
+  if (!window_version_->spool && has_pages_left(index)) ask_ahead(index);
 }
 
 Task<WindowResult> PageReader::whole() {
@@ -98,8 +127,11 @@ Task<SharedWindowVersion> PageReader::spooled() {
 Task<WindowResult> PageReader::next_part() {
   if (saved_) co_return co_await saved_->next();
   std::vector<Task<>> fetches;
+  // The shards' pages end at nearly the same key. If only the one that has run out were fetched, each of the
+  // others would then take a step of its own for its last few rows. A spool's pages are sized to the memory.
+  const size_t rows_min = window_version_->spool ? 1 : Piece::kPageRows / 2;
   for (uint32_t index = 0; index < shards_.size(); ++index) {
-    if (shards_[index].rows.rows.rows == 0 && has_pages_left(index)) fetches.push_back(fetch(index));
+    if (shards_[index].row_count() < rows_min && has_pages_left(index)) fetches.push_back(fetch(index));
   }
   co_await when_all(context_.runtime, std::move(fetches));
 
@@ -107,20 +139,22 @@ Task<WindowResult> PageReader::next_part() {
   std::optional<KeyedRow> bound;
   const bool merges = shards_.size() > 1 && is_closed(window_version_->result.status);
   for (size_t index = 0; merges && index < shards_.size(); ++index) {
-    const Batch& keys = shards_[index].rows.keys;
-    if (has_pages_left(index) && (!bound || KeyedRow{&keys, keys.rows - 1} < *bound))
-      bound = {&keys, keys.rows - 1};
+    if (!has_pages_left(index)) continue;
+    const Batch& keys = shards_[index].rows.back().keys;
+    if (const KeyedRow last{&keys, keys.rows - 1}; !bound || last < *bound) bound = last;
   }
   std::vector<WindowResult> ready = {window_version_->result};
-  std::vector<size_t> taken;
-  for (const Part& shard : shards_) {
-    const auto rows = std::views::iota(size_t{0}, shard.rows.rows.rows);
-    const auto is_ready = [&](size_t row) { return !bound || !(*bound < KeyedRow{&shard.rows.keys, row}); };
-    ready.push_back(slice_of(
-        shard.rows, 0, taken.emplace_back(std::ranges::partition_point(rows, is_ready) - rows.begin())));
+  std::vector<std::vector<WindowResult>> left(shards_.size());
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    for (const WindowResult& some : shards_[index].rows) {
+      const auto rows = std::views::iota(size_t{0}, some.rows.rows);
+      const auto is_ready = [&](size_t row) { return !bound || !(*bound < KeyedRow{&some.keys, row}); };
+      const size_t count = std::ranges::partition_point(rows, is_ready) - rows.begin();
+      ready.push_back(slice_of(some, 0, count));
+      if (count < rows.size()) left[index].push_back(slice_of(some, count, SIZE_MAX));
+    }
   }
-  for (size_t index = 0; index < shards_.size(); ++index)
-    shards_[index].rows = slice_of(shards_[index].rows, taken[index], SIZE_MAX);
+  for (size_t index = 0; index < shards_.size(); ++index) shards_[index].rows = std::move(left[index]);
   co_return co_await offload(context_.runtime, Priority::kScan, [ready = std::move(ready)] {
     WindowResult part = united(ready);
     // The reader may know of changes that the pages' label does not show.

@@ -21,12 +21,17 @@ class PageReader {
 
  private:
   struct Part {
-    WindowResult rows;  // Fetched, and not yet given.
+    size_t row_count() const;
+
+    std::vector<WindowResult> rows;  // Fetched, and not yet given.
     uint32_t next_page = 0;
+    std::optional<Future<Result<Bytes>>> ahead;  // That page, if its merger has been asked for it.
   };
 
   bool needs_ranking() const { return view_->ranking && !saved_ && !window_version_->spool; }
   bool has_pages_left(size_t index) const;
+  void ask_ahead(uint32_t index);
+  Task<Bytes> page_from_merger(uint32_t index);
   Task<> fetch(uint32_t index);
   Task<WindowResult> next_part();
 
@@ -35,6 +40,7 @@ class PageReader {
   SharedWindowVersion window_version_;
   std::vector<Part> shards_;
   std::optional<SavedPageReader> saved_;  // In their stead.
+  std::unique_ptr<TaskScope> asking_ = std::make_unique<TaskScope>();
 };
 
 }  // namespace millrace::window

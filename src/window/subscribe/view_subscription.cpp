@@ -5,6 +5,7 @@
 #include "format/print.h"
 #include "partition/clock/client.h"
 #include "window/definition/marks.h"
+#include "window/definition/milestone.h"
 #include "window/definition/replacement.h"
 #include "window/definition/stacking.h"
 #include "window/subscribe/history_walk.h"
@@ -273,8 +274,10 @@ Task<> ViewSubscription::send_final(SharedWindowVersion final, Priority priority
 
 Task<> ViewSubscription::send_live(SharedWindowVersion final) {
   const Timestamp end = final->result.window.end;
+  const Instant began = context_.runtime.now();
   try {
     co_await send_final(final, Priority::kPane, channel_->result_log().final_after(end) != nullptr);
+    log_milestone("sent", end, context_.runtime.now() - began);
   } catch (const Error&) {
     history_through_ = std::max(history_through_, end);
     throw;
