@@ -11,6 +11,8 @@ namespace {
 // A pane set with very many groups revises fewer windows.
 constexpr size_t kRevisedGroupsMax = 2 << 20;
 constexpr size_t kRevisedWindowsMin = 5;
+// To find a revision too large costs as much as a final does.
+constexpr Duration kTooLargeFor = 1min;
 // A backlog of small finals is published many at a time, since every step on their way costs more than they
 // do.
 constexpr size_t kStepWindowsMax = 16;
@@ -265,6 +267,7 @@ Task<std::vector<Publisher::Revision>> Publisher::prepare(const PaneSet& set, st
 Task<std::set<ViewId>> Publisher::revise(PaneSnapshot holding, Timestamp event_time, bool is_whole,
                                          std::vector<Revision> revisions) {
   std::vector<std::pair<const Served*, SharedWindowVersion>> window_versions;
+  std::erase_if(too_large_, [this](const auto& one) { return one.second.until <= context_.runtime.now(); });
   for (Revision& revision : revisions) {
     co_await revise(holding, event_time, is_whole, revision, window_versions);
     revision.ahead = nullptr;
@@ -272,6 +275,7 @@ Task<std::set<ViewId>> Publisher::revise(PaneSnapshot holding, Timestamp event_t
   std::set<ViewId> changed;
   for (const Revision& revision : revisions) {
     for (const Served& view : revision.views) {
+      if (too_large_.contains(view_of(view).id())) changed.insert(view_of(view).id());
       if (!is_slow(view_of(view).id())) continue;
       set_aside(view).revise(view, holding, event_time, is_whole);
       changed.insert(view_of(view).id());
@@ -293,7 +297,6 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
                        windows.first_ending_after(event_time).end + 1us};
   const std::shared_ptr<partition::ClockFollower> clock =
       context_.partitions.clock(holding.panes->set->def.table);
-  std::set<const Served*> too_large;
   for (const Timestamp end : choose_revised(*holding.panes, ends, revision.views)) {
     const TimeRange window = windows.last_ending_by(end);
     // A stale pane may have a changed record's new values beside its old ones.
@@ -309,8 +312,11 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
              (last == result_log.provisional().end() || last->second->basis != basis ||
               !stands_for(last->second->pieces[0].as_of, as_of));
     });
-    std::erase_if(
-        stale, [&](const Served* view) { return too_large.contains(view) || is_slow(view_of(*view).id()); });
+    std::erase_if(stale, [&](const Served* view) {
+      const auto large = too_large_.find(view_of(*view).id());
+      return (large != too_large_.end() && window.begin <= large->second.last_start) ||
+             is_slow(view_of(*view).id());
+    });
     if (stale.empty()) continue;
     std::vector<SharedWindowVersion> made = co_await compute(
         holding, Priority::kRevision,
@@ -329,7 +335,11 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
         set_aside(*stale[i]);
         continue;
       }
-      if (made[i]->is_paged()) too_large.insert(stale[i]);
+      if (made[i]->is_paged()) {
+        too_large_[view_of(*stale[i]).id()] = {window.begin + (window.end - window.begin) / 2,
+                                               context_.runtime.now() + kTooLargeFor};
+        ++context_.runtime.metrics()["window_revisions_paused_total"];
+      }
       window_versions.emplace_back(stale[i], std::move(made[i]));
     }
   }

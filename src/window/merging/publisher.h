@@ -66,6 +66,12 @@ class Publisher {
     std::atomic<size_t> revisions_bytes = 0;
   };
 
+  // A view's windows that are mostly the same time as one which was too large to be sent as a revision.
+  struct TooLarge {
+    Timestamp last_start;
+    Instant until;
+  };
+
   std::shared_ptr<Track> track_for(const PaneSet& set, std::span<const Served> views);
   template <class Work>
   auto compute(const PaneSnapshot& holding, Priority usual, Work work) const;
@@ -85,6 +91,7 @@ class Publisher {
   For audience_;
   std::map<WindowSpec, std::shared_ptr<Track>> tracks_;
   std::map<ViewId, std::unique_ptr<SlowView>> slow_;
+  std::map<ViewId, TooLarge> too_large_;
 };
 
 }  // namespace millrace::window

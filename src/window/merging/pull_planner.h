@@ -170,7 +170,7 @@ class PullPlanner {
   void drop_revisions_until(Instant until) { revises_from_ = until; }
   // Those of a busy table need no scan, and only become rarer.
   bool drops_revisions(Instant now) const { return now < revises_from_; }
-  bool is_busy() const { return busy_through_ > kBeginningOfTime && busy_through_ + kReadStep >= sliced_through_; }
+  bool is_busy() const { return is_busy_; }
 
   // Call after any change, and at `wake_at`.
   Effects step(const Moment& moment);
@@ -378,8 +378,8 @@ class PullPlanner {
   Instant revises_from_;
   Instant together_until_;
   Timestamp raised_mark_ = kBeginningOfTime;  // See note_whole_tail().
-  bool is_busy_ = false;  // Whether any set is.
-  Instant slow_tails_until_;                   // A tail has lately taken long.
+  bool is_busy_ = false;                      // Whether any set is.
+  Instant slow_tails_until_;                  // A tail has lately taken long.
   uint32_t to_purge_ = 0;
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.

@@ -79,10 +79,10 @@ void PullPlanner::note_records(Progress& progress, std::span<const PackedPane> p
 
 // However far the slices lag. A tail would then be long, and hold them up even more.
 bool PullPlanner::expects_busy_slice(const Progress& progress, const Moment& moment) const {
-  const bool is_due = progress.open.end() < read_mark(moment) && read_mark(moment) > moment.clock.marks.seal() &&
-                      moment.now >= progress.slices_from;
+  const bool is_due = progress.open.end() < read_mark(moment) &&
+                      read_mark(moment) > moment.clock.marks.seal() && moment.now >= progress.slices_from;
   return is_busy_ && (progress.reading || is_due ||
-                       moment.now < progress.slice_at.value_or(progress.started_at) + kSliceGapMax);
+                      moment.now < progress.slice_at.value_or(progress.started_at) + kSliceGapMax);
 }
 
 std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& round, TimeRange slice,
@@ -125,7 +125,8 @@ PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const 
   Refresh next{.revises = true, .has_tail = !is_of_slices};
   // While finals lag, only an erasure is worth a round.
   if (is_warm(*progress.set, progress.sealed_through, marks.seal()))
-    next.at = std::max({progress.demand.revise_at, progress.revises_from, is_of_slices ? Instant() : revises_from_});
+    next.at = std::max(
+        {progress.demand.revise_at, progress.revises_from, is_of_slices ? Instant() : revises_from_});
 
   const Instant last = progress.slice_at.value_or(progress.started_at);
   if (is_of_slices) {
@@ -174,7 +175,8 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
   const auto consider = [&next](Refresh other) { next = other.at < next.at ? other : next; };
   const Awaited& other = progress.is_sealing() ? progress.updating : progress.reading;
   if (other) consider({.at = std::max(probe_at, other.since + kStuckAfter), .is_probe = true});
-  if (!progress.updating && progress.sealed_through != kBeginningOfTime && !progress.is_seal_due(marks.seal()))
+  if (!progress.updating && progress.sealed_through != kBeginningOfTime &&
+      !progress.is_seal_due(marks.seal()))
     consider({progress.refresh_at});
   if (progress.is_sealing() || !can_have_tail) return next;
 

@@ -28,8 +28,8 @@ constexpr size_t kRowBytes = 88;
 constexpr size_t kTestedRowBytes = 16;
 // An idle table is polled for its first records, unless that costs the leaders this many sets each time.
 constexpr size_t kPolledSetsMax = 100;
-// Between a busy table's revisions while a node is short of processors. With the wait for a slice, subscribers
-// then get one at least every 30 s.
+// Between a busy table's revisions while a node is short of processors. With the wait for a slice,
+// subscribers then get one at least every 30 s.
 constexpr Duration kOverloadedPeriod = 15s;
 constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kConfirmationPause = 500ms;
@@ -378,7 +378,8 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
   if (pulled && pulled->missing.empty() && pulled->is_consistent) co_await settle_removals(round, pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
-  const bool is_idle = !round.is_local && sets_.size() <= kPolledSetsMax &&
+  const bool is_idle =
+      !round.is_local && sets_.size() <= kPolledSetsMax &&
       std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty() && edit.deltas.empty(); });
   std::optional<Timestamp> through;
   std::vector<Task<>> tasks;
@@ -625,7 +626,7 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
     // Revisions that the shards make at different moments would never agree.
     if (has_moves && changed.contains(binding->view->id()))
       outlet->revise_at = cadence.after(due_at, step, period);
-    if (is_overloaded && period < kOverloadedPeriod)
+    if (is_overloaded && period < kOverloadedPeriod && changed.contains(binding->view->id()))
       outlet->revise_at = cadence.after(due_at, period, kOverloadedPeriod);
   }
   note_demand(*set);

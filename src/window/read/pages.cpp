@@ -17,8 +17,8 @@ Task<> ask_merger(const Context& context, ReadPage request, Future<Result<Bytes>
     if (!page) throw partition::unreachable(*context.router.table(table), std::array{group});
     answer.set(std::move(*page));
   } catch (const Error& error) {
-    answer.set(
-        std::unexpected(error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error));
+    answer.set(std::unexpected(error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message())
+                                                     : error));
   }
 }
 

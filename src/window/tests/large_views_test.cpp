@@ -1,6 +1,7 @@
 // Views that are large for their nodes, and history that is long.
 #include "column/builder.h"
 #include "partition/clock/client.h"
+#include "window/results/window_version.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
@@ -49,6 +50,8 @@ TEST_F(LargeViews, AWindowTooLargeToSendAtOnceComesInPagesAndInOrderThoughItsMer
       std::ranges::copy(event->rows.columns[0].as<int64_t>(), std::back_inserter(meters));
   }
   EXPECT_TRUE(std::ranges::is_sorted(meters));
+  // Each step waits for the mergers, so it takes a page of every shard.
+  EXPECT_LE(metric("window_renderings_total"), 120'000 / shard_count() / Piece::kPageRows + 1);
   EXPECT_GT(read(home, {.view = view.def, .ends = {.begin = kStart - 10s}, .in_parts = true}).size(), 2);
   EXPECT_EQ(metric("window_recomputations_total"), 0);
 }
@@ -68,6 +71,21 @@ TEST_F(LargeViews, AWindowThatTakesLongToSendDelaysNoOtherViewOfItsNode) {
   EXPECT_LT(told[large.def->id].final_through, kStart - 10s);
   world->run_for(10s);
   for (const TestView& view : views) expect_finals(view);
+}
+
+TEST_F(LargeViews, AWindowTooLargeToReviseIsSeldomTriedAndTheNextSmallOneIsRevised) {
+  form(4, 1, {}, size_t{128} << 20);
+  const TestView& view = create({.window = {1min, 1min}, .keys = {"meter"}});
+  const Timestamp begin = floor_to(kStart, 1min) - 2min;
+  write({}, begin);
+  write_meters(120'000, {begin, begin + 1min});
+  subscribe(0, all_views());
+  for (int64_t meter = 0; meter < 4; ++meter, world->run_for(10s)) {
+    write(std::array{Record{meter, begin + 59s}}, {});
+    write(std::array{Record{meter, begin + 61s}}, begin);
+  }
+  EXPECT_EQ(metric("window_revisions_paused_total"), shard_count());
+  EXPECT_EQ(told[view.def->id].open(), view.model.results(records, {begin + 61s, begin + 3min}));
 }
 
 TEST_F(LargeViews, RevisionsThatTogetherOutgrowTheMemoryPauseAndFinalsGoOn) {

@@ -183,6 +183,52 @@ TEST_F(Crowds, ThatShareALargeResultWriteItInManyTurns) {
   EXPECT_LT(most_in_a_turn, 10);
 }
 
+using BusyTable = ClusterTest;
+
+TEST_F(BusyTable, IsRevisedLessOftenWhileANodeIsShortOfProcessorsAndScansNoMore) {
+  view_tuning.busy_slice_records = 10;
+  form(3);
+  const TestView& view = create({.window = {1min, 5s}, .keys = {"district"}});
+  subscribe(0, all_views());
+  const auto count = static_cast<uint32_t>(router->table(table->id)->shards.size());
+  const auto tell = [&](uint32_t shard) -> Task<> {
+    for (;; co_await sleep(router->runtime(), 1s)) {
+      std::ignore =
+          co_await partition::ask_role(*router, table->id, partition::shard_group(shard), 1s, 2s,
+                                       [&] { return ShedLoad{{table->id, Shard{shard, count}}, true}; });
+    }
+  };
+  const auto is_revision = [](const EventPtr& event) {
+    return event->type == Event::Type::kWindow && event->status == Status::kProvisional;
+  };
+  const auto revised_seconds_of = [&](int seconds) {
+    std::vector<int> revised;
+    for (int second = 0; second < seconds; ++second) {
+      told[view.def->id].events.clear();
+      std::vector<Record> some;
+      while (some.size() < 40)
+        some.push_back(random_record(world->random(), world->wall_time() - 1ms * some.size()));
+      write(some, world->wall_time() - 30s);
+      world->run_for(1s);
+      if (std::ranges::any_of(told[view.def->id].events, is_revision)) revised.push_back(second);
+    }
+    return revised;
+  };
+  revised_seconds_of(40);
+  EXPECT_GE(revised_seconds_of(30).size(), 5);
+
+  TaskScope tasks;
+  for (uint32_t shard = 0; shard < count; ++shard) tasks.spawn(tell(shard));
+  revised_seconds_of(10);
+  const int64_t scanned = metric("window_records_scanned_total");
+  const std::vector<int> revised = revised_seconds_of(90);
+  ASSERT_GE(revised.size(), 5);
+  for (size_t i = 1; i < revised.size(); ++i)
+    EXPECT_THAT(revised[i] - revised[i - 1], testing::AllOf(testing::Ge(10), testing::Le(20)));
+  EXPECT_LE(metric("window_records_scanned_total") - scanned, 40 * 100);
+  expect_finals(view);
+}
+
 class SuspendedViews : public ClusterTest {
  protected:
   void SetUp() override {
