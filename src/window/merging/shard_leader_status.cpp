@@ -130,7 +130,7 @@ Task<std::optional<std::set<PaneSetId>>> ShardLeader::answer(Address node, ShedL
   const Instant now = context_.runtime.now();
   if (request.drops_revisions) {
     if (!merger_.drops_revisions(now) && shard_.index == 0) {
-      spdlog::warn("the views of table {} go without revisions, since {} is short of processors",
+      spdlog::warn("the views of table {} get fewer or no revisions, since {} is short of processors",
                    format::to_json_string(context_.router.table(table_)->name), node);
       ++context_.runtime.metrics()["window_revisions_paused_total"];
     }
