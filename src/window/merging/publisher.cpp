@@ -314,7 +314,7 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
     });
     std::erase_if(stale, [&](const Served* view) {
       const auto large = too_large_.find(view_of(*view).id());
-      return (large != too_large_.end() && window.begin <= large->second.last_start) ||
+      return (large != too_large_.end() && large->second.starts.contains(window.begin)) ||
              is_slow(view_of(*view).id());
     });
     if (stale.empty()) continue;
@@ -336,8 +336,10 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
         continue;
       }
       if (made[i]->is_paged()) {
-        too_large_[view_of(*stale[i]).id()] = {window.begin + (window.end - window.begin) / 2,
-                                               context_.runtime.now() + kTooLargeFor};
+        const TimeRange starts{window.begin, window.end - (window.end - window.begin) / 2};
+        const TooLarge found{starts, context_.runtime.now() + kTooLargeFor};
+        TooLarge& all = too_large_.try_emplace(view_of(*stale[i]).id(), found).first->second;
+        all.starts = hull(all.starts, starts);
         ++context_.runtime.metrics()["window_revisions_paused_total"];
       }
       window_versions.emplace_back(stale[i], std::move(made[i]));

@@ -68,7 +68,7 @@ class Publisher {
 
   // A view's windows that are mostly the same time as one which was too large to be sent as a revision.
   struct TooLarge {
-    Timestamp last_start;
+    TimeRange starts;
     Instant until;
   };
 

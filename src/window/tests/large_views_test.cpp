@@ -73,19 +73,21 @@ TEST_F(LargeViews, AWindowThatTakesLongToSendDelaysNoOtherViewOfItsNode) {
   for (const TestView& view : views) expect_finals(view);
 }
 
-TEST_F(LargeViews, AWindowTooLargeToReviseIsSeldomTriedAndTheNextSmallOneIsRevised) {
+TEST_F(LargeViews, AWindowTooLargeToReviseIsSeldomTriedAndTheSmallOnesAroundItAreRevised) {
   form(4, 1, {}, size_t{128} << 20);
   const TestView& view = create({.window = {1min, 1min}, .keys = {"meter"}});
   const Timestamp begin = floor_to(kStart, 1min) - 2min;
-  write({}, begin);
+  write({}, begin - 1min);
   write_meters(120'000, {begin, begin + 1min});
   subscribe(0, all_views());
   for (int64_t meter = 0; meter < 4; ++meter, world->run_for(10s)) {
-    write(std::array{Record{meter, begin + 59s}}, {});
-    write(std::array{Record{meter, begin + 61s}}, begin);
+    write(std::array{Record{meter, begin - 1s}, Record{meter, begin + 59s}}, {});
+    write(std::array{Record{meter, begin + 61s}}, begin - 1min);
   }
   EXPECT_EQ(metric("window_revisions_paused_total"), shard_count());
-  EXPECT_EQ(told[view.def->id].open(), view.model.results(records, {begin + 61s, begin + 3min}));
+  std::map<Timestamp, Lines> small = view.model.results(records, {begin, begin + 3min});
+  small.erase(begin + 1min);
+  EXPECT_EQ(told[view.def->id].open(), small);
 }
 
 TEST_F(LargeViews, RevisionsThatTogetherOutgrowTheMemoryPauseAndFinalsGoOn) {
