@@ -174,7 +174,9 @@ class PullPlanner {
   // See PullTerms::together.
   void pull_together_until(Instant until) { together_until_ = until; }
   void drop_revisions_until(Instant until) { revises_from_ = until; }
+  // Those of a busy table need no scan, and only become rarer.
   bool drops_revisions(Instant now) const { return now < revises_from_; }
+  bool is_busy() const { return is_busy_; }
 
   // Call after any change, and at `wake_at`.
   Effects step(const Moment& moment);
