@@ -40,13 +40,18 @@ One view had 2.5M rows and 389 MB of JSON in each final, in 8 shards on 32 nodes
 | From stating the progress to the last byte, s | 1.65, 1.31, 1.37 | 1.13, 1.14, 1.12 |
 | Workers of the subscriber's node, s | 0.66, 0.52, 0.54 | 0.59, 0.56, 0.61 |
 
-Here a round trip is nearly free, so the gain on machines should be larger. It has not been measured there. The two halves of the change were not timed apart.
+Here a round trip is nearly free, so the gain on machines should be larger. The old way was not timed there. The two halves of the change were not timed apart.
 
 **Overload slows a busy table's revisions to one in 15 s.** They are made of slices, so dropping them spared the leaders nothing. With the wait for a slice, the gap stays under 30 s. In the simulation it is between 10 and 20 s, with no more records scanned.
 
 **A revision that proves too large is not tried again for a minute.** Each try cost what a final does, and was thrown away. A later window that is small is now revised meanwhile.
 
 **A view's finals may wait in an eighth of the views' memory,** where it was 32 MB. A shard that catches up gives several at once, and each that is dropped must be computed again. This is by reasoning, and has no test.
+
+## On the machines again
+
+A run of 150 s had these changes, those to the slices, and 16 shards. Revisions came throughout, but their gaps were not measured. At 13 of 14 edges, 90% of the finals had been made into JSON within 0.7 s of the last shard's round. The first edge was 4 s later, which I have not explained.
+The last shard published 2.8 to 14.7 s after the watermark, so that is still where the time goes. Nodes sent 1.8 GB a second, of which 0.65 were cells and 0.6 records. Finals and revisions are at most 0.4 by the table above, and the rest has not been traced.
 
 ## Not built
 
@@ -60,7 +65,10 @@ Here a round trip is nearly free, so the gain on machines should be larger. It h
 ## What stands in the way
 
 The limit for that final is what its node must do alone: about 60 ns a row to print and 0.5 ns a byte to write, or 0.15 s on a worker beside 0.2 s on the loop. The worker takes about 0.6 s, since it also decodes, sorts, copies and digests each row, in sequence.
-A machine of the large run is slower, and has other work. So by estimate such a final needs 1.5 to 2 s of its 5 s.
+
+**On the machines it is far slower, and I had guessed 1.5 to 2 s.** The largest view's two subscribers shared a node with the slowest merger. Until 120 s no final took a subscriber's node more than 0.9 s.
+From then on, at about 0.6M rows, two of each edge took that node 1.2 to 3.4 s. By their size they had just begun to come in pages. At 2.6M rows they would miss the 5 s by themselves.
+Two causes are likely, and neither was tested: each subscriber fetches and renders its pages by itself, and does so on the niced workers, which also scan slices. Sharing a `PageReader` among the subscribers that keep up is the next step.
 
 **A window that comes in pages has no revisions.** So those six views cannot meet a promise of one every 30 s.
 
