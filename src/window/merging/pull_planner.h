@@ -26,6 +26,9 @@
 // that finals never wait for revisions, small sets for large ones, or live sets for those that are catching
 // up. A set whose expressions are slow has lanes of its own. So have those that join the same dimensions,
 // since a dimension may be out of reach.
+//
+// Only a lane of slices has several rounds at once. Each waits for its slowest leader, which is seldom the
+// same one twice, so one at a time they would fall behind while every leader had time to spare.
 #pragma once
 
 #include "partition/clock/reading.h"
@@ -77,6 +80,8 @@ struct Edit {
   };
 
   bool is_of_sealed_panes() const { return kind != Kind::kSlice && kind != Kind::kOpen; }
+  // Takes over the next edit if both are small slices. So a merger that is behind catches up in few steps.
+  bool join(Edit& next);
 
   PaneSetId set;
   Kind kind;
@@ -120,6 +125,7 @@ class PullPlanner {
     const partition::ClockReading& clock;
     Cadence cadence;
     Timestamp read_mark = kBeginningOfTime;
+    size_t slice_bytes_max = SIZE_MAX;  // For the answers that one lane waits for.
   };
 
   struct Round {
@@ -168,10 +174,14 @@ class PullPlanner {
   // See PullTerms::together.
   void pull_together_until(Instant until) { together_until_ = until; }
   void drop_revisions_until(Instant until) { revises_from_ = until; }
+  // Those of a busy table need no scan, and only become rarer.
   bool drops_revisions(Instant now) const { return now < revises_from_; }
+  bool is_busy() const { return is_busy_; }
 
   // Call after any change, and at `wake_at`.
   Effects step(const Moment& moment);
+  // Whether its answer must wait for that of an earlier slice.
+  bool is_early(const Round& round) const;
   // There is no edit for a set whose answer has been overtaken.
   std::vector<Edit> absorb(const Round& round, Result<Pulled> pulled, const Moment& moment);
   // Frees the round's lane, once its edits have been applied or it has failed.
@@ -216,7 +226,8 @@ class PullPlanner {
   static constexpr Duration kUpdateStep = 4s;
 
   struct LaneState {
-    bool is_busy = false;
+    size_t rounds = 0;                  // That have yet to end.
+    std::optional<size_t> slice_bytes;  // Of the larger of its recent answers.
     Instant resting_until;
     Instant ended_at;
   };
@@ -246,12 +257,20 @@ class PullPlanner {
     Instant since;
   };
 
+  struct AwaitedSlice {
+    RoundId round;
+    Instant since;
+    Timestamp end;
+  };
+
   struct Progress {
     // As sealable(). Every step asks, and the watermark has mostly not moved past an edge.
     Timestamp sealable_under(Timestamp watermark) const;
     bool is_sealing() const { return updating && sealing_through.has_value(); }
     bool is_seal_due(Timestamp watermark) const { return sealable_under(watermark) > sealed_through; }
     bool is_refreshing_for_reader() const { return refreshing && refreshes.begun == refreshing.round; }
+    bool is_reading() const { return !reading.empty(); }
+    Timestamp asked_through() const { return is_reading() ? reading.back().end : open.end(); }
     // Asks for nothing yet.
     Pull::Set empty_request() const;
     // An edit that changes nothing yet.
@@ -293,7 +312,8 @@ class PullPlanner {
     Timestamp seal_target;                     // As far as the watermark would have let it go.
 
     OpenTime open{OpenPanes{{kBeginningOfTime, kBeginningOfTime}}};
-    Awaited reading;  // A slice.
+    std::vector<AwaitedSlice> reading;  // In order, from the end of `open` on.
+    bool is_taken_over = false;         // It has yet to catch up from another merger's panes.
     Instant slices_from;
     Duration rest_after_drop{};  // It grows while changes that no delta tells keep coming.
     Instant dropped_at;
@@ -341,6 +361,7 @@ class PullPlanner {
   LaneState& lane_of(const Round& round);
 
   void start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  Lane seal_lane(const Progress& progress, const Moment& moment) const;
   void add_to_seal(Progress& progress, const Moment& moment, Pull& pull, Effects& effects) const;
   Pull::Set& add_update(Progress& progress, Timestamp seal, const Moment& moment, Pull& pull) const;
   std::optional<Edit> absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked,
@@ -351,7 +372,12 @@ class PullPlanner {
                       Edit& edit) const;
 
   // These are in pull_planner_open.cpp.
-  void start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  static size_t rounds_max(Lane lane, const LaneState& state, const Moment& moment);
+  bool is_near_read_mark(const Progress& progress, const Moment& moment) const;
+  bool reads_in_steps(const Progress& progress, const Moment& moment) const;
+  TimeRange next_slice(const Progress& progress, const Moment& moment, Effects& effects) const;
+  // False if no set has one to ask for.
+  bool start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   void note_records(Progress& progress, std::span<const PackedPane> panes, TimeRange time);
   bool expects_busy_slice(const Progress& progress, const Moment& moment) const;
   std::optional<Edit> absorb_slice(Progress& progress, const Round& round, TimeRange slice, PanesFound& found,

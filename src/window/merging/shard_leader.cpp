@@ -28,6 +28,9 @@ constexpr size_t kRowBytes = 88;
 constexpr size_t kTestedRowBytes = 16;
 // An idle table is polled for its first records, unless that costs the leaders this many sets each time.
 constexpr size_t kPolledSetsMax = 100;
+// Between a busy table's revisions while a node is short of processors. With the wait for a slice,
+// subscribers then get one at least every 30 s.
+constexpr Duration kOverloadedPeriod = 15s;
 constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kConfirmationPause = 500ms;
 // Or the rounds of other readers would take the shards apart again.
@@ -114,7 +117,8 @@ PullPlanner::Moment ShardLeader::moment() const {
           clock_->reading(),
           {clock_->time().earliest.time_since_epoch() - now.time_since_epoch(),
            std::max<Duration>(10ms, 1ms * nodes)},
-          table ? read_mark_of(clock_->reading(), table->options.lateness) : kBeginningOfTime};
+          table ? read_mark_of(clock_->reading(), table->options.lateness) : kBeginningOfTime,
+          context_.memory->limit_bytes / 4};
 }
 
 void ShardLeader::wake() {
@@ -366,6 +370,11 @@ void ShardLeader::refuse_excess(const PullPlanner::Round& round, Pulled& pulled)
 
 Task<> ShardLeader::run_round(PullPlanner::Round round) {
   Result<Pulled> pulled = co_await pull_for(round);
+  if (pulled && merger_.is_early(round)) {
+    Charge waiting(context_);
+    waiting.set(bytes_of(pulled->sets));
+    while (merger_.is_early(round)) co_await stepped_.wait();
+  }
   const Instant pulled_at = context_.runtime.now();
   for (size_t i = 0; pulled && i < pulled->sets.size(); ++i) {
     if (const auto set = sets_.find(round.pull.sets[i].set->id); set != sets_.end())
@@ -431,10 +440,14 @@ Task<> ShardLeader::apply(SharedSet set, Edit edit) {
     set->cost->begin_job(context_.runtime.now());
     working = on_release([&runtime = context_.runtime, cost = set->cost] { cost->end_job(runtime.now()); });
   }
+  const bool is_joined = set->last_edit && set->last_edit->join(edit);
+  const auto own = is_joined ? nullptr : set->last_edit = std::make_shared<Edit>(std::move(edit));
   const Turns::Turn turn = co_await set->edits.take();
-  if (edit.kind == Edit::Kind::kSeal && set->holding.sealed.end != kBeginningOfTime)
-    set->cost->add_sealed(edit.sealed.end - set->holding.sealed.end);
-  co_await apply_in_turn(*set, std::move(edit));
+  if (is_joined) co_return;
+  if (set->last_edit == own) set->last_edit = nullptr;
+  if (own->kind == Edit::Kind::kSeal && set->holding.sealed.end != kBeginningOfTime)
+    set->cost->add_sealed(own->sealed.end - set->holding.sealed.end);
+  co_await apply_in_turn(*set, std::move(*own));
 }
 
 Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
@@ -567,7 +580,8 @@ Task<> ShardLeader::publish_soon(SharedSet set) {
 
 Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle) {
   const bool is_whole = merger_.missing().empty();
-  const bool revises = !merger_.drops_revisions(context_.runtime.now());
+  const bool is_overloaded = merger_.drops_revisions(context_.runtime.now());
+  const bool revises = !is_overloaded || merger_.is_busy();
   const auto [due_at, erasure] = edit.revision.value();
   const auto is_due = [&](const Served& view) {
     const auto is_outdated = [&](const auto& window_version) {
@@ -578,6 +592,7 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
            ((revises && Cadence::has_come(view.outlet->revise_at, round.started)) ||
             std::ranges::any_of(view.outlet->result_log.provisional(), is_outdated));
   };
+  set->last_edit = nullptr;
   Turns::Turn edit_turn = co_await set->edits.take();
   co_await apply_in_turn(*set, std::move(edit));
   std::vector<Served> due = followed(*set);
@@ -622,6 +637,8 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
     // Revisions that the shards make at different moments would never agree.
     if (has_moves && changed.contains(binding->view->id()))
       outlet->revise_at = cadence.after(due_at, step, period);
+    if (is_overloaded && period < kOverloadedPeriod && changed.contains(binding->view->id()))
+      outlet->revise_at = cadence.after(due_at, period, kOverloadedPeriod);
   }
   note_demand(*set);
 }
