@@ -49,8 +49,8 @@ uint32_t OpenTime::restated() const {
 }
 
 bool OpenTime::has_one_version() const {
-  return std::ranges::all_of(slices_,
-                             [this](const Part& slice) { return slice.source.version == current_.source.version; });
+  return std::ranges::all_of(
+      slices_, [this](const Part& slice) { return slice.source.version == current_.source.version; });
 }
 
 OpenStatus OpenTime::status() const {
