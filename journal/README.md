@@ -12,17 +12,21 @@ Entries use the names that the code had when they were written.
 - [A backup is the stored files and the end of the log](backup.md)
 - [A backup stands for the moment at which it began](backups-as-one-moment.md)
 - [The baseline](baseline.md)
+- [Bases and deltas on a leader](bases-and-deltas-on-a-leader.md)
 - [The benchmark's design](benchmark.md)
 - [Buckets and shared tasks](buckets-and-shared-tasks.md)
 - [The catalog and placement](catalog.md)
 - [Work that falls behind makes no more](catching-up.md)
 - [One function says which windows have changed](changed-windows.md)
+- [A correction costs one search and no entry of its own](cheap-corrections.md)
 - [Cheap queries first](cheap-queries-first.md)
 - [Making any set of views cheap](cheap-views.md)
+- [Checking slices and deltas from outside](checking-the-new-panes.md)
 - [Checks that 0.6's breaks loosened more than they had to](checks-that-could-be-stricter.md)
 - [Windows that are closed on the right](closed-windows.md)
 - [Colocated dimensions](colocated-dimensions.md)
 - [Taking corrected records out of panes](corrections-in-panes.md)
+- [A correlated subquery runs for many outer values at once](correlated-subqueries-as-joins.md)
 - [0.5.1 against 0.5.0, with all its fixes](cost-of-0-5-1.md)
 - [A change should cost what it changes](cost-of-changes.md)
 - [What steady late records cost subscribers of whole windows](cost-of-late-records.md)
@@ -30,17 +34,21 @@ Entries use the names that the code had when they were written.
 - [Where the hub's time goes](costs-of-the-hub.md)
 - [Crowds of subscribers on the event loop](crowds-of-subscribers.md)
 - [DEFAULT and varchar(n) in stream tables](defaults-and-lengths-in-stream-tables.md)
+- [From the mergers to the subscribers](delivery-of-large-results.md)
 - [Late records travel as delta panes](delta-panes.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
 - [Background work names the errors that it expects, and a broken invariant still ends the node](dropped-errors.md)
 - [An edit has an identity](edit-identities.md)
 - [An erasure takes its place among the changes](erasure-in-order.md)
 - [An erasure is a rule first, and a receipt later](erasure.md)
+- [An erasure holds all the saved windows that it can change](erasures-hold-saved-windows.md)
 - [Months, a top N, filters and replacing a view](everyday-views.md)
 - [Expressions and aggregate states](expressions.md)
+- [Users share a node's workers](fair-shares-of-workers.md)
 - [The fault run on real processes](fault-run.md)
 - [Figures from before 0.3.0](figures-of-0.2.0.md)
 - [An upload's first values win](first-values-win.md)
+- [What ingest costs on many nodes, and at its peak](fixed-costs-of-ingest.md)
 - [A view's window edges never change](fixed-window-edges.md)
 - [What a flush, a merge and a copy cost](flush-and-merge.md)
 - [Readers and subscribers follow changes, and no final waits for one](following-changes.md)
@@ -53,6 +61,7 @@ Entries use the names that the code had when they were written.
 - [Each recovery begins a new incarnation](incarnations.md)
 - [Joins as attributes](joins-as-attributes.md)
 - [AS_OF can be closed on the right](joins-closed-on-the-right.md)
+- [A join misses the cache once, and a filter spares most joins](joins-in-one-miss.md)
 - [Judging a changed record again](judging-again.md)
 - [Sharing librdkafka's clients, and reading a backlog once](kafka-clients.md)
 - [Avro, Protobuf and transforms](kafka-formats.md)
@@ -67,8 +76,10 @@ Entries use the names that the code had when they were written.
 - [Layout 8 runs beside 0.5.1 alone](layout-8.md)
 - [Ordered folders, ordinary names, and checks that run side by side](layout-and-ci.md)
 - [Leadership by load](leaders-by-load.md)
+- [Leaders without panes](leaders-without-panes.md)
 - [A voter is a node and a lineage](lineages.md)
 - [From socket to log to reply](links-and-beats.md)
+- [Shards follow machines, and load counts what views need](load-by-need.md)
 - [Losing a zone, and the busiest node](losing-a-zone.md)
 - [0.5.0 on separate machines](machines-for-0.5.0.md)
 - [Memory that grows with the number of statements](memory-of-many.md)
@@ -76,16 +87,20 @@ Entries use the names that the code had when they were written.
 - [Metrics by table, and the console's lists](metrics-and-console-lists.md)
 - [One event loop a node, with workers beside it](one-loop-and-workers.md)
 - [One SQL text has one meaning](one-meaning.md)
+- [One queue of reads on each leader](one-queue-of-reads.md)
 - [Every feature on one table in the fault run](one-table-in-the-fault-run.md)
 - [All features on one simulated table](one-table-simulation.md)
 - [A result joins one version of each dimension](one-version-of-a-dimension.md)
 - [Six faults that no peer survives are limits of the promises](outside-the-fault-model.md)
 - [Past the peak](overload.md)
 - [Pacing writes by their flushes](pacing.md)
+- [What a merger holds](packed-panes.md)
+- [Parquet on Millrace's own code](parquet.md)
 - [Calls go around a broken link](partial-cuts.md)
 - [A released layout is pinned as text](pinned-layouts.md)
 - [Reading through postgres_fdw](postgres-fdw.md)
 - [Checking the promises about late records](promise-check-of-late-records.md)
+- [A promise check of the fixes from c1fb9c33 to 583c90d8](promise-check-of-the-last-fixes.md)
 - [Two modes for a Kafka publication](publication-modes.md)
 - [Publications](publications.md)
 - [`purged` means that no reader and no table has the key](purged-means-no-reader.md)
@@ -109,10 +124,12 @@ Entries use the names that the code had when they were written.
 - [Views that outlive their records](rollups.md)
 - [The runtime and its simulation](runtime.md)
 - [Large clusters](scale.md)
+- [Text, large groupings and slow functions](scans-of-text-and-large-groupings.md)
 - [Scans on all cores, and on followers](scans-on-followers.md)
 - [A scan widens once it proves dear](scans-that-widen.md)
 - [Scans](scans.md)
 - [Fencing writes against an old catalog](schema-fence.md)
+- [Schemas](schemas.md)
 - [Seals that overtake scans, and what else views cost](seals-that-overtake-scans.md)
 - [Searching components](searches.md)
 - [A certificate that says nothing about the secret, and tokens that can be revoked](secrets-and-tokens.md)
@@ -158,6 +175,7 @@ Entries use the names that the code had when they were written.
 - [What receivers hold](what-receivers-hold.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
 - [What the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md)
+- [Where the time goes](where-the-time-goes.md)
 - [A witness outside the machine](witness-outside.md)
 - [The write path: where a record's time goes](write-path.md)
 - [When most clocks are wrong](wrong-clocks.md)

@@ -353,6 +353,7 @@ Task<> ChangeFollower::announce_overdue() {
     } else {
       const EndSet altered = changed({told}).ends();
       told = log.done;
+      untold.clear();  // Also those with higher numbers, which a loss of the clock has taken back.
       if (!altered.empty()) co_await sender_.send_changed(period_of(altered), kBeginningOfTime);
       co_await outbox_.wait_for_room();
     }
