@@ -55,7 +55,8 @@ class Machine:
     slowness: float = 0
     samples: list[list[float]] = field(default_factory=list)
     # By step and window edge: when the machine last finished that step, and how long it had taken.
-    done: dict[str, dict[float, tuple[float, float]]] = field(default_factory=lambda: collections.defaultdict(dict))
+    done: dict[str, dict[float, tuple[float, float]]] = field(
+        default_factory=lambda: collections.defaultdict(dict))
 
     @property
     def role(self) -> str:
@@ -79,14 +80,16 @@ def read_machine(folder: Path) -> Machine:
 
 def closing_times(machines: list[Machine], begin: float, end: float) -> dict[float, float]:
     """When the watermark passed each edge that mergers sealed, for those that it passed in that time."""
-    heard = sorted((at, through) for machine in machines for through, (at, _) in machine.done["watermark"].items())
+    heard = sorted((at, through)
+                   for machine in machines for through, (at, _) in machine.done["watermark"].items())
     edges = {edge for machine in machines for edge in machine.done["merged"]}
     closed = {edge: next((at for at, through in heard if through >= edge), end) for edge in sorted(edges)}
     return {edge: at for edge, at in closed.items() if begin <= at < end}
 
 
 def finishers(machines: list[Machine], step: str, edge: float) -> list[tuple[float, Machine]]:
-    return sorted(((m.done[step][edge][0], m) for m in machines if edge in m.done[step]), key=lambda pair: pair[0])
+    return sorted(((m.done[step][edge][0], m) for m in machines if edge in m.done[step]),
+                  key=lambda pair: pair[0])
 
 
 def at_share(finished: list[tuple[float, Machine]], share: float) -> float:
@@ -108,7 +111,8 @@ def print_states(machines: list[Machine], title: str, spans: list[tuple[float, f
     print(f"\n| {title} | {' | '.join(STATES)} | MB/s sent | most GB |\n|---|{'--:|' * (len(STATES) + 2)}")
     for role in sorted({machine.role for machine in machines}):
         some = [machine for machine in machines if machine.role == role]
-        seconds, *ticks, sent, _ = map(sum, zip(*(machine.growth(*span) for machine in some for span in spans)))
+        seconds, *ticks, sent, _ = map(sum, zip(
+            *(machine.growth(*span) for machine in some for span in spans)))
         shares = " | ".join(f"{count / sum(ticks):.0%}" for count in ticks)
         resident = max(row[-1] for machine in some for row in machine.samples)
         print(f"| {len(some)} {role} | {shares} | {sent / seconds / 1e6:.1f} | {resident / 1e9:.1f} |")
@@ -116,24 +120,28 @@ def print_states(machines: list[Machine], title: str, spans: list[tuple[float, f
 
 def print_stragglers(machines: list[Machine], closed: dict[float, float], span: tuple[float, float]) -> None:
     usual = statistics.median(machine.slowness for machine in machines)
-    print("\n| last to finish | edges | role | slowness, over the median | busy | its step, and the median, s |")
+    print("\n| last to finish | edges | role | slowness, over the median | busy "
+          "| its step, and the median, s |")
     print("|---|--:|---|--:|--:|--:|")
     for step in ("base_answered", "answered", "merged"):
-        last = collections.Counter(done[-1][1].name for edge in closed if (done := finishers(machines, step, edge)))
+        last = collections.Counter(
+            done[-1][1].name for edge in closed if (done := finishers(machines, step, edge)))
         took = {m.name: statistics.median(times) for m in machines
                 if (times := [m.done[step][edge][1] for edge in closed if edge in m.done[step]])}
         for name, count in last.most_common(3):
             machine = next(machine for machine in machines if machine.name == name)
             ticks = machine.growth(*span)[1:1 + len(STATES)]
             print(f"| {step}: {name} | {count} | {machine.role} | {machine.slowness / usual:.2f} | "
-                  f"{sum(ticks[:2]) / sum(ticks):.0%} | {took[name]:.2f}, {statistics.median(took.values()):.2f} |")
+                  f"{sum(ticks[:2]) / sum(ticks):.0%} | "
+                  f"{took[name]:.2f}, {statistics.median(took.values()):.2f} |")
 
 
 def table(folders: list[Path], begin: float, end: float, every: int) -> None:
     machines = [read_machine(folder) for folder in folders]
     closed = {edge: at for edge, at in closing_times(machines, begin, end).items() if edge % every == 0}
     print_phases(machines, closed)
-    spans = [(at, at_share(done, 0.9)) for edge, at in closed.items() if (done := finishers(machines, "merged", edge))]
+    spans = [(at, at_share(done, 0.9)) for edge, at in closed.items()
+             if (done := finishers(machines, "merged", edge))]
     if spans:
         print_states(machines, "until 90% of mergers had published", spans)
     print_states(machines, "all the time", [(begin, end)])
@@ -141,13 +149,15 @@ def table(folders: list[Path], begin: float, end: float, every: int) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("sample").add_argument("pid", type=int)
     of_table = commands.add_parser("table")
     of_table.add_argument("--begin", type=float, required=True, help="in Unix seconds")
     of_table.add_argument("--end", type=float, required=True)
-    of_table.add_argument("--every", type=int, default=5, help="count only the edges at multiples of these seconds")
+    of_table.add_argument("--every", type=int, default=5,
+                          help="count only the edges at multiples of these seconds")
     of_table.add_argument("folders", type=Path, nargs="+")
     options = parser.parse_args()
     if options.command == "sample":
