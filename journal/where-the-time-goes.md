@@ -92,3 +92,19 @@ Finals are about 45 times the limit. The tail is more work on a few machines, an
 4. **The network takes as much processor time as computing.** Nodes send 1.8 GB a second, of which records are 0.6 and cells 0.65.
 5. **Some finals have millions of rows** ([figures](delivery-of-large-results.md)), and one hour of distinct meters [outgrows a merger](packed-panes.md).
 6. **Leaders spread only after 10 to 25 s,** which spends the lead that slices have on the watermark.
+
+## The realistic load on one host
+
+These are the medians of [three alternating runs of `hub`](../docs/internals/benchmark.md#the-realistic-load), in ns of processor time for a record. The estimated floor of the whole is 1,650.
+
+| class of work | 0.5.1 | acdce1a9 |
+|---|--:|--:|
+| Revisions | 3,816 | 77 |
+| Event loops | 1,407 | 1,264 |
+| Background scans, which now include slices | 971 | 1,331 |
+| Finals | 848 | 518 |
+| Finding corrected records | 334 | 401 |
+| Flushes, merges and the log | 375 | 262 |
+
+Revisions are nearly all of the gain. The two runs with slow acknowledgements (521 and 660 ms at p99) spent 400 ns on finding corrected records and less on flushes and merges, and the quick one spent 159 ns.
+So their history was probably merged before the load, which makes that search dearer. We did not confirm it.
