@@ -24,11 +24,11 @@ NEW_VIEW = """CREATE MATERIALIZED VIEW added AS SELECT window_end, substation_id
 
 
 class Cluster:
-    def __init__(self, options: argparse.Namespace, processes: ExitStack) -> None:
-        self.options, self.processes = options, processes
-        names = ",".join(self.address(node) for node in range(NODES))
+    def __init__(self, options: argparse.Namespace, processes: ExitStack, nodes: int = NODES) -> None:
+        self.options, self.processes, self.nodes = options, processes, range(nodes)
+        names = ",".join(self.address(node) for node in self.nodes)
         pinned = ["taskset", "-c", options.node_cores] if options.node_cores else []
-        for node in range(NODES):
+        for node in self.nodes:
             self.start(*pinned, options.millrace, "node", "--data", options.work / f"nodes/{node}",
                        "--join", names, "--listen", self.address(node), "--sql", self.address(node, 1),
                        "--http", self.address(node, 2), "--memory", options.memory,
@@ -50,17 +50,18 @@ class Cluster:
         # The late batch has a few keys of the history, which are set aside.
         assert done.returncode == 0 or b"conflict" in done.stdout + done.stderr, done.stderr
 
-    def sql(self, text: str) -> None:
-        subprocess.run(["psql", "-Xq", "-vON_ERROR_STOP=1", f"postgresql://{self.address(0, 1)}/millrace"],
-                       input=text, text=True, check=True, stdout=subprocess.DEVNULL)
+    def sql(self, text: str) -> str:
+        return subprocess.check_output(
+            ["psql", "-XAtq", "-vON_ERROR_STOP=1", f"postgresql://{self.address(0, 1)}/millrace"],
+            input=text, text=True)
 
-    def metrics(self) -> dict[str, float]:
+    def metrics(self, *nodes: int) -> dict[str, float]:
         totals: dict[str, float] = {}
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        for node in range(NODES):
+        for node in nodes or self.nodes:
             page = opener.open(f"http://{self.address(node, 2)}/metrics").read().decode()
-            for name, value in re.findall(r"(?m)^millrace_(\w+)_total (\S+)", page):
-                totals[name] = totals.get(name, 0) + float(value)
+            for name, work, value in re.findall(r'(?m)^millrace_(\w+)_total(?:{work="(\w+)"})? (\S+)', page):
+                totals[work or name] = totals.get(work or name, 0) + float(value)
         return totals
 
     def measure(self, name: str, *words: str | Path, quiet_seconds: int = 4) -> None:

@@ -5,6 +5,7 @@ Each file here records one design decision: the problem, the options that were t
 Entries use the names that the code had when they were written.
 
 - [The console says only what it knows](a-console-that-tells-the-truth.md)
+- [After a zone is lost](after-a-zone-is-lost.md)
 - [The reserve is allocated, and not just left free](allocated-reserve.md)
 - [Rows set aside are deduplicated when read](aside-without-identity.md)
 - [The audit row is saved before the change](audit-before-the-change.md)
@@ -22,6 +23,8 @@ Entries use the names that the code had when they were written.
 - [Cheap queries first](cheap-queries-first.md)
 - [Making any set of views cheap](cheap-views.md)
 - [Checking slices and deltas from outside](checking-the-new-panes.md)
+- [A second reading of the checks that changed before 0.6.0](checks-changed-before-0.6.0.md)
+- [A second reading of the checks that changed with pages, widths and PREVIOUS](checks-changed-with-pages-and-widths.md)
 - [Checks that 0.6's breaks loosened more than they had to](checks-that-could-be-stricter.md)
 - [Windows that are closed on the right](closed-windows.md)
 - [Colocated dimensions](colocated-dimensions.md)
@@ -31,12 +34,14 @@ Entries use the names that the code had when they were written.
 - [A change should cost what it changes](cost-of-changes.md)
 - [What steady late records cost subscribers of whole windows](cost-of-late-records.md)
 - [What ending the wrong answers cost `hub`](cost-of-the-fixes-of-0.6.md)
+- [What the simulation's seeds cost](cost-of-the-simulation.md)
 - [Where the hub's time goes](costs-of-the-hub.md)
 - [Crowds of subscribers on the event loop](crowds-of-subscribers.md)
 - [DEFAULT and varchar(n) in stream tables](defaults-and-lengths-in-stream-tables.md)
 - [From the mergers to the subscribers](delivery-of-large-results.md)
 - [Late records travel as delta panes](delta-panes.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
+- [Dropping a column](drop-column.md)
 - [Background work names the errors that it expects, and a broken invariant still ends the node](dropped-errors.md)
 - [An edit has an identity](edit-identities.md)
 - [An erasure takes its place among the changes](erasure-in-order.md)
@@ -47,9 +52,11 @@ Entries use the names that the code had when they were written.
 - [Users share a node's workers](fair-shares-of-workers.md)
 - [The fault run on real processes](fault-run.md)
 - [Figures from before 0.3.0](figures-of-0.2.0.md)
+- [Figures of 0.3.0](figures-of-0.3.0.md)
 - [An upload's first values win](first-values-win.md)
 - [What ingest costs on many nodes, and at its peak](fixed-costs-of-ingest.md)
 - [A view's window edges never change](fixed-window-edges.md)
+- [Kafka and a lone INSERT cannot reach their aims as they are built](floors-of-the-ways-in.md)
 - [What a flush, a merge and a copy cost](flush-and-merge.md)
 - [Readers and subscribers follow changes, and no final waits for one](following-changes.md)
 - [Whoever allocates makes the room](free-pages.md)
@@ -58,6 +65,7 @@ Entries use the names that the code had when they were written.
 - [Corrected rows are hidden by tombstones](hiding-corrected-rows.md)
 - [The watermark passes no running write](holds-by-known-rows.md)
 - [A short first final is wrong on any table](holds-on-every-table.md)
+- [Joins on equalities that are only implied](implied-equalities.md)
 - [Each recovery begins a new incarnation](incarnations.md)
 - [Joins as attributes](joins-as-attributes.md)
 - [AS_OF can be closed on the right](joins-closed-on-the-right.md)
@@ -68,21 +76,25 @@ Entries use the names that the code had when they were written.
 - [Knowing which Kafka log an offset counts in](kafka-landmarks.md)
 - [Reading a Kafka message twice, under two rules](kafka-rules.md)
 - [Kafka subscriptions](kafka.md)
+- [The lake](lake.md)
 - [The catalog logs a large change in pieces](large-changes-in-pieces.md)
 - [A group for each of thirty million meters](large-views.md)
 - [Late finals, run again for 0.5.1](late-finals-run-again.md)
+- [Late finals stay on the mergers](late-finals-stay-on-the-mergers.md)
 - [Late records are ordinary rows, and a restatement moves nothing](late-records.md)
 - [Looking up and storing late rows](late-rows-on-disk.md)
 - [Layout 8 runs beside 0.5.1 alone](layout-8.md)
 - [Ordered folders, ordinary names, and checks that run side by side](layout-and-ci.md)
 - [Leadership by load](leaders-by-load.md)
 - [Leaders without panes](leaders-without-panes.md)
+- [Limits and the query log](limits-and-the-query-log.md)
 - [A voter is a node and a lineage](lineages.md)
 - [From socket to log to reply](links-and-beats.md)
 - [Shards follow machines, and load counts what views need](load-by-need.md)
 - [Losing a zone, and the busiest node](losing-a-zone.md)
 - [0.5.0 on separate machines](machines-for-0.5.0.md)
 - [Memory that grows with the number of statements](memory-of-many.md)
+- [Mergers stay, and a table spreads in one step](mergers-stay.md)
 - [Mergers that a failure cannot multiply](mergers.md)
 - [Metrics by table, and the console's lists](metrics-and-console-lists.md)
 - [One event loop a node, with workers beside it](one-loop-and-workers.md)
@@ -98,7 +110,11 @@ Entries use the names that the code had when they were written.
 - [Parquet on Millrace's own code](parquet.md)
 - [Calls go around a broken link](partial-cuts.md)
 - [A released layout is pinned as text](pinned-layouts.md)
+- [Trimming point reads](point-reads.md)
 - [Reading through postgres_fdw](postgres-fdw.md)
+- [The previous record is an attribute with a reach](previous-record.md)
+- [The promise check before 0.6.0](promise-check-0.6.0.md)
+- [The promise check of a busy table](promise-check-of-a-busy-table.md)
 - [Checking the promises about late records](promise-check-of-late-records.md)
 - [A promise check of the fixes from c1fb9c33 to 583c90d8](promise-check-of-the-last-fixes.md)
 - [Two modes for a Kafka publication](publication-modes.md)
@@ -111,6 +127,7 @@ Entries use the names that the code had when they were written.
 - [Faults found by rereading the manual's caveats](release-review.md)
 - [Raft on one shared log](replication.md)
 - [A request is judged as of the pause that it outlived](requests-and-pauses.md)
+- [A quarter of the realistic load was spent on groups that nobody had asked for](restating-and-reading-less.md)
 - [Tables that rest](resting-tables.md)
 - [A restore refuses or waits, and never guesses at erasures](restores-refuse-or-wait.md)
 - [A restore changes nothing that it can keep](restores.md)
@@ -122,6 +139,8 @@ Entries use the names that the code had when they were written.
 - [A program writes the active layout, not its own](rolling-upgrades.md)
 - [Roll-ups are typed rows, and changes patch them](rollups-as-rows.md)
 - [Views that outlive their records](rollups.md)
+- [Row policies](row-policies.md)
+- [A view of rows is a view grouped by the primary key](row-views.md)
 - [The runtime and its simulation](runtime.md)
 - [Large clusters](scale.md)
 - [Text, large groupings and slow functions](scans-of-text-and-large-groupings.md)
@@ -140,7 +159,9 @@ Entries use the names that the code had when they were written.
 - [One hold on the watermark](simpler-holds.md)
 - [Costs in the simulation](simulated-costs.md)
 - [The whole-cluster simulation](simulation.md)
+- [Single sign-on](single-sign-on.md)
 - [A small dimension is a table with one partition, which readers fetch](small-dimensions.md)
+- [Small seals](small-seals.md)
 - [Clients and name servers that stall](stalled-clients.md)
 - [Stalls that were seen once, on machines that are gone](stalls-seen-once.md)
 - [The pass of the repeated hour is stated, not inferred](stated-passes.md)
@@ -148,13 +169,16 @@ Entries use the names that the code had when they were written.
 - [UPDATE, DELETE and ON CONFLICT on stream tables](statements-that-change-records.md)
 - [Storage](storage.md)
 - [Old records answer from summaries](summaries.md)
+- [Each changed window was added up again for every view](sums-of-stretches.md)
 - [The table clock commits conclusions, not reports](table-clock.md)
 - [string_agg, renaming, defaults and lengths](table-definitions.md)
 - [One table of holds, and a cutoff that goes before the deletion](table-of-holds.md)
 - [A table's zone places stored times, and no more](table-zone.md)
 - [Taking over on workers](takeover.md)
+- [Temporary tables](temporary-tables.md)
 - [Tests that fail now and then were provoked with stalls](tests-under-stalls.md)
 - [Planning and carrying thousands of views](thousands-of-views.md)
+- [The types time and bytea](time-and-bytea.md)
 - [The cluster's time is an interval](time-as-an-interval.md)
 - [Drops leave tombstones](tombstones.md)
 - [When views outrun the processors](too-many-views.md)
@@ -176,6 +200,7 @@ Entries use the names that the code had when they were written.
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
 - [What the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Widths of pane sets](widths-of-pane-sets.md)
 - [A witness outside the machine](witness-outside.md)
 - [The write path: where a record's time goes](write-path.md)
 - [When most clocks are wrong](wrong-clocks.md)

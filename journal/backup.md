@@ -78,3 +78,12 @@ So on this table a restore is no faster than it was, and reaches a third to a ha
 
 The first guess was that low-priority threads would be enough. They were not, so backups follow the log's delay too, at the price of a slower start. The aim of 50 ms is still missed, and not
 because of the writes to the location. The cause is not known. The pace samples the log only once for each 8 MiB, and the log's tail is read through the page cache while it is being written.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Backups
+
+Nodes copy as fast as [their logs allow](../docs/internals/replication.md). With three nodes on four cores and one disk, `bench/backup.py` backs up 766 MB in 2.2 s and restores it in 5.6 s.
+There, a whole backup raises the p99 of acknowledgements from about 20 ms to about 100 ms.

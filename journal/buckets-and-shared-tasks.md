@@ -101,3 +101,48 @@ All scans now reserve from one account before each step. That did not cure [paus
 
 With 30M meters on six nodes of an idle host, all of the views' work went from 252 to 157 ns a record in `grid`, and from 2,086 to 776 in `mixed --hot-keys`, against 0.4.0. That includes the sharing rules.
 Work for revisions did not fall: it is 356 of those 776, and was 341. On a host whose memory had not been touched, `grid` gained nothing, since about half of the scans' time went into the first touch of pages, mostly for the sort.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### A leader's scan
+
+The first shard to ask for a slice or a delta causes one scan for all pane sets. For those that it does not hold, the leader guesses what their shards are about to ask, from what they asked last (`source/other_shards`).
+It packs the panes for every shard, and keeps them for the others (`source/recent_scans`).
+It answers those from the same snapshots, so that their next deltas are alike too. Losing any of this costs only a scan.
+
+| what a leader keeps | how long |
+|---|---|
+| The snapshots of an answer | For 3 s after their last use, or up to 12 s while some shard has not had them. A shard that lags thus takes the steps that the others took |
+| A packed slice | For 40 s, so that a new merger finds it too, or a minute while some shard lacks it. Such a shard gets it with the changes since on top, unless records were erased meanwhile |
+| A packed delta or tail | For 12 s |
+
+All of a node's scans for views go through one queue (`source/scan_queue`). Pulls for different sets that come together share a scan there.
+
+| scan | how it runs |
+|---|---|
+| The deltas of seals, and whatever else a final or a reader of the mergers waits for | At once, on all workers |
+| Slices | One of a table at a time, the earliest first, on half of the background workers, so that writes are not delayed. Within 10 s of the seal, or for a minute after one has taken 3.5 s, they use all workers and give way only to finals |
+| Stragglers and tails | Behind finals |
+| History | Two at a time, on the background workers. The system gives those a quarter of a busy processor |
+
+A scan has these steps:
+
+1. It sorts the records into **buckets**, by their stretch of time and by the columns, JSON fields and keys that have few values. It chooses those from a sample of the same records.
+2. It works out each set's filters and keys on those columns once for each combination of their values.
+3. What is left of a set is some tests and a grouping. Sets with the same remainder share a **task**, unless that would give too many records states that nobody wants.
+4. Tasks run on pages of up to 16,384 records. Each test is one bitmap for all tasks. With no key left, a task adds up neighbouring records with vector instructions. Otherwise it finds a record's cell in an array, by the key's code.
+5. Each set adds the cells that it wants to its **filler**, which is packed when the scan ends.
+
+| exception | what happens |
+|---|---|
+| A scan has fewer than four sets, or 2,048 records | Each set adds the records itself |
+| A set has nearly as many groups as records, percentiles, or panes shorter than a second | It adds the records of its buckets itself. So does one with more than 32 classes in a bucket, and a `DISTINCT` whose values repeat less than fifty times |
+| An expression fails, or takes long, in a shared task | That task's sets go over the records again by themselves. So an error reaches only the panes of the sets that would meet it alone |
+| Up to three sets read history | They read one partition after the other, and one that has grown to 8 MiB is packed in between |
+| A scan needs more than one worker | The leader divides it by sets, and then by partitions |
+
+A scan takes up to a thirty-second of `--memory`, and at most 160 MiB, for its sorted records and its tasks' cells, and half as much again for the values that it computes. Before each step it reserves room to grow from an account that all the node's scans share, and waits if there is none.
+
+`pane_bench`, in `bench/panes`, times slices, deltas and seals. In `fleet` it is one of 80 leaders under 1,200 views, and in `fleet-hot` the leader of a hot key.

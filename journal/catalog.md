@@ -52,3 +52,15 @@ Deriving a certificate authority from the secret gives one mechanism for three n
 know nodes, and a wiped node needs nothing but the file. TLS with a pre-shared key would have served only the first.
 The price is that the public key lets anyone test guesses at the secret offline, hence the slow derivation and the
 minimum length.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Copies of the catalog
+
+Reading a table or its views needs one of its partitions to confirm that the copy has their current definitions and [rights](../docs/guide/access.md#taking-access-away).
+A login needs that of any table on which its user has a right.
+
+Each node calls the catalog's leader once a second; in clusters of over 50 nodes less often, so that the leader
+gets about 50 calls a second. Changes go out to every node at once: above 32 nodes, through a tree of two levels.

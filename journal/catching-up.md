@@ -44,3 +44,18 @@ The real runs are one each, on a host with 50 to 70 runnable processes for 32 co
 
 Twelve nodes shared three cores under 1,200 varied views, and the eight busiest had one core for 35 s. At the end of three runs, finals were 20, 24 and 80 s behind. The 24 s were on a busy machine.
 In the run of 80 s they were still falling behind, while the nodes scanned their records again and again. One run of 0.5.0 ended 90 s behind.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Limits
+
+A final takes as long as its rows do, so one with millions can miss its 5 s. So can the last of very many windows that close together.
+
+A held watermark costs the open panes' memory at the mergers, and its finals come from those when it is released. A set that is more than 20 s of
+event time behind pauses its revisions. It leaps over more than 10 minutes only if no subscriber waits for the windows between.
+
+A subscription that is part of the way through a paged window ends with `57P03` if the rest cannot be had for 8 s. Resume it from its last cursor.
+
+History of views that use `window_start` or `window_end` in their filter, keys or arguments is read in bulk if a record is in at most 64 windows and they are neither in a time zone nor in months. Otherwise each window is a scan.

@@ -30,3 +30,21 @@ Two things really differ between a subscriber's copy and a saved one, so the fun
 The filter by dimension is a change of behaviour, so it was judged by the simulation's model instead. What it saves was not measured.
 
 **Lines.** The review expected to delete 400. That was a wrong guess: `src/window` gained about 320 and lost about 195, without tests. The callers' rules were short, though scattered, and the new header is mostly their explanation.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Which windows have changed
+
+Readers, savers and subscribers all ask `changed_windows` (`definition/changed_windows.h`). It is a pure function of the catalog, a view, the clock's marks and a span of restatements.
+
+| cause | the clock's record of it | what it reaches |
+|---|---|---|
+| Records | `changes`, and the partitions' pending changes | The closed windows of those times. A stacked roll-up's saved window is also outdated by a change that came while it was open |
+| A dimension | The same | The same, but only in views that join that dimension |
+| A new meaning, as after a change of time zones' rules | `changes` and `last_unlogged` | All retained windows. No change log tells how, so they are computed whole |
+| An accepted loss | `changes` and `losses` | What it may have taken, and every saved window from the cutoff on. It may also open windows again |
+| An erasure of saved rows | `erased_windows` and `cut_windows` | Roll-ups by the key, and all views on them. Such a roll-up saves again only the windows in which the key keeps a share. `cut_windows` also has subscribers read saved windows that have missed a change |
+
+Every change of records or dimensions passes through one function there, `effect_of`, which says which times of a view's input it affects.

@@ -111,3 +111,31 @@ the kernel zeroing fresh pages in the first minute. Reaching the aims needs fewe
 
 Records stamped minutes ahead make some 30 nearly empty panes for each set, which are packed, sent and merged at every refresh, though no
 revision needs them yet. And an aggregate with `FILTER` or `DISTINCT` is kept for all of a set's classes, not just those of its views.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Sharing
+
+| views that differ in | share by |
+|---|---|
+| Size or slide | Cutting panes at all their edges. Views with the same window also share its running sum |
+| `HAVING`, a top N, or output expressions | Applying those last |
+| `count`, `sum`, `avg`, `min`, `max` | Keeping the union of their states |
+| Constants in the filter: `district = 7`, `load > 61.5` | Grouping by **class** too. Records are in one class if no view's filter tells them apart; one search finds it |
+| Anything else | One scan for all of a table's sets. It decodes each column once, and computes each distinct filter term, key and argument once |
+
+A view that wants only `max(x)`, and only where `HAVING max(x) > c`, keeps just the records above `c`. Likewise for `min`.
+
+These share less:
+
+- A view whose filter, keys or arguments can raise an error, or have over 64 calls, shares only with views that have the same ones, so its error or its cost stays with those.
+- Other aggregates, and `DISTINCT`, are shared only by views that have the same ones.
+- Views share a set only if they join the same dimensions, and have the same [reach](../docs/internals/views.md#the-previous-record) or none. A set with a reach shares no scan with one that has another.
+- A view grouped by the table's whole key, less the time, shares only with views that have the same filter, and only if both or neither can be [thinned](../docs/internals/view-limits.md#slow-and-large-views).
+- A new view may join one existing set, but does not bring together sets that live on different shards.
+- A view of rows shares only with others that have the same filter.
+- A set keeps all its groups for as long as its longest window. So a view does not share with those that are at least five times as long, unless they have its filter and aggregates too. Any window under a minute counts as a minute. Views without keys share whatever their lengths.
+- Views with long lists share only while their filters have up to 1,024 constants between them, or 64 for each view.
+- A view that uses `window_start` or `window_end` in its filter, keys or arguments has no panes. Each window is scanned anew.

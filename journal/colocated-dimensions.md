@@ -53,3 +53,30 @@ Three million rows with scattered times, in random order, loaded into one partit
 
 A change that touches an open record has that record's live panes read again whole, as a correction does. In `hub` with 3 million meters, views scanned about 2 million records a second, for 150,000 that were sent.
 Erasures account for an unknown part of that. The search has the open records, so logging them too would let leaders subtract them instead.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Storage
+
+A dimension is a `Store` inside the partition's `Store`, with a `Leader` inside the partition's `Leader`. They are the classes that serve records, so identity, corrections, epochs, scans and the aside table need no second implementation.
+The inner leader's entries are wrapped in the partition's.
+
+The partition's header lists its dimensions, with their columns and keys. A follower opens and drops trees by that list, and not by its catalog.
+A leader adds to the list as soon as its catalog has a new dimension, or a view that joins one. It takes either back only under a later epoch of the table, so a leader with an old catalog undoes nothing.
+
+The trees ignore time. All rows in memory share one slice, and components are merged by size. Each replica decodes, flushes and merges for itself, so it can give the dimension's state at any entry.
+
+In the catalog a dimension is a table without groups. Its placement is a copy of its table's, so senders and scans find its leaders as usual.
+
+### The path of a colocated change
+
+1. The dimension's leader judges the rows and logs them. If any is new and a view joins the dimension, the header marks it as **pending**, with the earliest `valid_from`. Views go on with the old state, and further rows wait.
+2. A worker scans the partition's records of the changed keys from that time on. It keeps those that join other values under the new state than under the old. The leader takes records meanwhile, and the search reads their entries afterwards.
+3. A second entry ends the pending state. It has the sealed records that were found, and the times of the open ones. Only now is the sender answered.
+4. Every replica puts those records into its change log, as removed under the old state and added under the new. From there on they are a [correction](../docs/internals/views.md#the-path-of-a-restatement). Open panes follow in the same way, and a tail of those times is read again.
+
+The search gives up at 65,536 records, 4 MiB or 32,768 blocks. The entry then marks all time that has records since that `valid_from`.
+
+A new leader goes on at step 2, since followers keep the old state and the changed keys too. One that restarted or was rebuilt after step 1 lacks them, so it marks that time, and serves no read before it has.

@@ -62,7 +62,7 @@ The last shard published 2.8 to 14.7 s after the watermark, so that is still whe
 | Paged finals on the urgent workers | They would queue with the leader's deltas on two threads, where the scans' pool has five |
 | Merging the sets with the largest finals first | It would gain them about 0.3 s, by estimate, but a limit on the sets in hand lets slow ones hold up the others |
 
-## What stands in the way
+## What stood in the way then
 
 The limit for that final is what its node must do alone: about 60 ns a row to print and 0.5 ns a byte to write, or 0.15 s on a worker beside 0.2 s on the loop. The worker takes about 0.6 s, since it also decodes, sorts, copies and digests each row, in sequence.
 
@@ -73,3 +73,85 @@ Two causes are likely, and neither was tested: each subscriber fetches and rende
 **A window that comes in pages has no revisions.** So those six views cannot meet a promise of one every 30 s.
 
 By scaling the bench, a merger of 8 shards needs about 2 GB for these sets after ten minutes, which is all that a node of 6 GiB has for views. That load wants 16 shards.
+
+## Sharing, and fewer bytes
+
+`bench/large_finals.py` has a final of 2.6M rows and 336 MB, with two subscribers on one of eight nodes. All shared four cores of a busy host, with no TLS. Each figure is the median of five finals, in each of three alternating runs.
+
+| | before | shared pages, and JSON in several jobs | and gzip |
+|---|---|---|---|
+| From the seal to the last byte, s | 0.87, 0.80, 1.11 | 0.66, 0.67, 0.75 | 0.73, 0.89, 0.85 |
+| The node's workers, CPU-s | 0.64, 0.63, 0.67 | 0.33, 0.34, 0.34 | 0.59, 0.60, 0.62 |
+| Its event loop, CPU-s | 0.23, 0.22, 0.24 | 0.23, 0.22, 0.22 | 0.05, 0.05, 0.06 |
+| MB to each subscriber | 336 | 336 | 34 |
+
+A small view on that node took 0.06 s throughout. The middle column also has pages that are encoded as they are published, and a final's priority. We did not time those apart, and the host had no idle cores to show the jobs' overlap.
+
+**On one host gzip gains nothing, and we first overlooked the bytes.** On the machines, 100 MB a second cost about two cores, both ends counted. That view's two subscribers needed 185 MB a second through one machine of two.
+
+| way to fewer bytes | MB a second on a core, and ratio | verdict |
+|---|---|---|
+| gzip by ISA-L, level 1 | 1,200 and 10. On messages of 4 kB, 320 and 8 | Taken. Every client has it, and flushed pieces make one stream |
+| The same, level 0 | 1,200 and 7.7 | No quicker |
+| zstd, level 1 | 800 and 12 | Shared pieces would have to be frames of their own, and we did not trust every client with many |
+| Rows as arrays, without the window's columns | About 5, by counting bytes | Not built. It is a second format, and no client would get it unasked |
+
+**Large views pass by the combiner.** With 1.7 subscribers to a view, a combiner seldom saves a copy. We first meant to send large pieces by reference, but a revision could then be gone before it was fetched. Following the mergers needs no new message.
+
+On the machines, with all of this, `--gzip`, 32 shards and the mergers' own changes:
+
+| | before | after |
+|---|--:|--:|
+| Results between nodes, with pages, MB a second | 138, at 100 to 200 s | 116, at 380 to 470 s, when results are larger |
+| The largest view's final on its node, soon after it began to come in pages | 2.2 to 6.1 s, and it fell behind for good | About 1 s |
+| The same after 350 to 470 s | | 1.7 to 3.1 s |
+| Finals that took a subscriber's node over 1.5 s | | 147 of 80,422, also counting a zone's loss |
+
+**The largest view still misses the 1.5 s that it has.** Its node was also a merger, and used 0.8 to 1.1 of its two cores beside the tunnel. A row takes about 230 ns of workers here, of which printing and deflating are about 100 each, and the machines are up to twice as slow.
+A deflater that knew which text repeats from row to row might save 70 ns. We did not build it. Nothing moves a subscriber away from a busy node.
+
+## A new view with a group for every meter
+
+The alarm on silent meters was created over 59M stored records of 30M meters, on six nodes of 7 GiB that shared four cores of a busy host. Each row is one run, until the subscriber's node had the first final.
+
+| | s | records scanned | cells sent to mergers | growth of the nodes' peak memory |
+|---|--:|--:|--:|--:|
+| Before | 10.2 | 133M | 243M | 9.9 GB |
+| Leaders pack a large set after each partition | 8.3 | 74M | 243M | 6.6 GB |
+| And a merger that refuses an answer asks for shards at once | 9.3 | 59M | 118M | 5.8 GB |
+
+The last run shared its cores with merges, and had 2.8 CPU-seconds of them against 0.4 and 0.7. So trust the counts. A run with 89M records, before sets had widths, took 25 s and scanned 450M.
+The case that took 39 s had 210M records and a live load. The disk had no room for it, so **it is not shown to take 10 s.** Over a third of the time is in growing and probing tables of groups. The limit is about 2 CPU-seconds to read the records, where this takes 30.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Following
+
+A combiner has a copy of each shard's log, and joins a window when all have passed it. It follows a view only at the shards that hold it, and any merger tells it which those are.
+It lists all its views once a second. In between, a request lists only those of which it has just had news.
+
+In a cluster with branches, a node first follows each view at its branch's combiner. If one answer has over 256 KiB of a view that several shards hold, the node follows that view at the mergers from then on.
+So large results cross the network once, and hold up no other view at the combiner. Above 128 leaders, every view stays with the combiner, or each merger would have a link to every node.
+
+A subscriber's node decodes a large result in a job of its own. Each turn of its event loop wakes or writes to a few dozen subscribers, at most 256, and each takes at most 4 MiB at a time. So acknowledgements do not wait for thousands.
+
+### Large windows
+
+A window that is [too large to send at once](../docs/internals/view-limits.md#limits) travels in **pages**, which its merger encodes as it publishes it. The subscriber's node fetches them from the mergers, and merges a page of every shard in each step.
+It does so once for all its subscribers, a step ahead of the fastest, and at a final's priority. One that falls far behind fetches the pages again for itself. Several workers make the JSON, 32,768 rows to a job.
+
+A revision of such a window costs as much as a final. So a view's large open windows take turns: the one at each 15 s of event time is revised, and again after 18 s if it is still the newest.
+The subscriber's node fetches all its pages, and sends the rows that differ as usual. If a final is near, it waits for that first.
+
+| exception | what happens |
+|---|---|
+| The node has no room for four times its rows | That revision is skipped |
+| A subscriber has yet to be sent some final | It skips revisions, as always |
+| The cluster is not [finalized](../docs/guide/operations.md#upgrading) | Such windows have no revisions |
+
+### Compression
+
+For subscribers that accept gzip, the worker that prints a message of 2 KiB or more also deflates it, apart from its last members. Those blocks refer to nothing before them, so every such subscriber's stream can share them (`format/gzip`).
+The rest goes into the stream as it is. That costs about 100 ns a row, and saves nine tenths of the bytes.

@@ -77,3 +77,35 @@ The reads are those of the windows that are sent whole again.
 - **The benchmark has late records without being asked.** Its meters with wrong clocks are days behind, and are now saved. Each hourly view recomputed their windows in every restatement, unless their rows had differed.
   With 400,000 meters at eight times the speed, 20 s took 71 CPU-seconds, against 11.9 in 0.4.0. Reading a window at most every 30 s and sharing surveys brought that to 26.
   What is left there is a pull for each view and each old range, and stays until views share their recomputations.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### The path of a restatement
+
+1. A restatement is done, or a reader must count a pending change. The merger makes a pull that seals nothing new, unless a seal is due anyway. After a restatement it rests for 10 ms for each pane set, at most 5 s, unless a reader waits. A busy table waits for its next seal, unless a subscriber wants the changed rows.
+   An erasure has the clock issue a restatement at once. A busy table takes such ones in at the next multiple of 5 s, unless a reader waits or the last pull has failed.
+2. Each leader aggregates the rows of its change logs after the merger's counts into **delta panes**, for the time that the merger holds. It reads no stored record.
+3. The merger puts each delta beside the pane of its stretch, and adds it to the running sums. Panes of like size are joined, so a small delta never rewrites a large pane.
+4. For each view that has subscribers of changes, it takes the groups that the deltas touch out of the panes before and after, and assembles only those.
+   It publishes the rows that differ, within the view's `restate_within`. This runs in the background, on one worker for each shard.
+5. The followers copy the panes that they lack, by id.
+
+A correction also sends **removed panes**, of the rows that it replaced or deleted. Sums and counts subtract them. Another state stays as it is if those rows have left no trace in it, as when a maximum came from another record.
+If the table has a `version_column` or a colocated dimension, each minimum and maximum has **runners-up** beside it: the counts of its group's three best values, which tell the next extreme.
+Otherwise, or once all three have gone, that group's cell in that pane is lost. Before it applies the answer, the merger reads just those cells again, from the snapshots that the leaders answered from. If a leader has changed since, the stretch is stale.
+
+Panes take in changes whenever they are pulled, so a window that is labelled with restatement N has all changes through N and perhaps later ones. Two subscribers may therefore have different versions of it.
+The merger keeps the panes of each version that it has given out since the last restatement, and compares every one with the newest.
+
+| exception | what happens |
+|---|---|
+| A view keeps a top N, or a window may have failed in a group that did not change | All the shard's groups of that window are assembled. If its top or its error may have changed, the subscriber's node reads it whole |
+| Another merger may have given out the window, or the merger no longer has its panes | The result log says so, and the subscriber's node reads the windows that the table clock says were changed |
+| No change log has the rows, as after a restart or in a load of history | Their stretches are **stale**. If a final needs them, the set reads them again in the rounds for catching up, and its views wait. Otherwise the merger drops its history up to there |
+| Retention has cut a window | Every replica drops the panes that count an expired record, and saves its cache on disk again. No erasure could subtract that record, so no change is computed from them |
+| A loss is accepted | Counts may then stand for other changes, so every set starts again from the table |
+
+A set that reads stale stretches again leaves those that go stale meanwhile for its next turn. So its finals go on during a long load of history.
+If two revisions in a row find stretches stale that take under a second to read, the next four read them again together with their tail. So revisions go on while a small dimension's past keeps changing.

@@ -56,3 +56,41 @@ Checked against fsync(2), open(2), and accounts of how the kernel handles failed
 
 `fallocate` is used only for the witness, in memory. The simulated disk was gentler than Linux: a failed operation never took effect,
 and a failed sync could be repeated. Both are now modelled.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Damage
+
+| what is damaged | repair |
+|---|---|
+| The log, found at start | Every readable write is kept. The node logs an error, counts `log_damaged_total`, and takes a new lineage |
+| The last write of the log | If the witness names it, as above. Otherwise it was never acknowledged |
+| A log entry, found when it is read again | The state machine is flushed past it, and a follower that needs it gets a snapshot |
+| A component, a manifest or a saved state. A missing file is found at start | The replica stops leading and fetches a snapshot from a peer. A bad snapshot is fetched again from the other peer |
+
+### Faults
+
+| fault | what happens |
+|---|---|
+| A block, index or manifest fails its checksum, or a file is missing | The replica stops answering and is rebuilt from a peer, which sends only the files that it lacks. |
+| A read fails | The query or merge fails, and may be tried again. The scrubber has a bad sector repaired |
+| A write or sync fails | The file is abandoned and the flush or merge tried again. The log still has the records |
+| Less than 256 MiB of disk is free | Leaders on that node hand over, or hold writes back if the other replicas have no room either. A merge starts only if its inputs would fit twice, and a snapshot only if all of it leaves 256 MiB. Merges and copies give up at 32 MiB and flushes at 2, so that the log can still be written. Cached panes have been deleted by then |
+
+### Scrubbing
+
+Each node reads all its components and manifests once a day, past the page cache, and checks them. `--scrub-every` changes the period.
+The work is spread evenly over it, runs behind all other work, and takes at most 32 MiB/s, so a round over more than 2.6 TiB takes longer than a day.
+A flush that is merged within minutes is hardly ever read. A file that fails its checksum, is missing, or fails four reads while the rest of the
+disk works is repaired as above.
+
+The other files are replaced instead: no log segment, table clock or copy of the catalog is kept for much more than an hour, or the
+scrubbing period if that is shorter.
+
+| metric | counts |
+|---|---|
+| `lsm_scrub_rounds_total`, `lsm_scrubbed_bytes_total` | Progress |
+| `lsm_scrub_findings_total` | Damaged files found |
+| `lsm_scrub_failed_reads_total` | Reads that the disk failed |

@@ -56,4 +56,29 @@ The aim was 10,000 a second through one node. They stayed at 2,600 to 3,100, on 
 | Looking up settings | 3% |
 
 The rest is messages, timers, and the node's own third of the scans. A cache of parse trees by a statement's shape would save a fifth at most, and was not built.
-Three times the rate needs sessions on several threads, or a route for point reads that passes the planner by. Until then, clients can spread over the nodes.
+Three times the rate needs sessions on several threads, or a route for point reads that passes the planner by. Until then, clients can spread over the nodes. Some small costs were [trimmed later](point-reads.md).
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Taking turns
+
+A node runs 16 queries at a time and queues 1,000 more. Any beyond those get `57P03`.
+A short query does not wait in that queue: it is tried at once, and waits only if it needs over 0.25 s or a sixteenth of its memory limit.
+Users share the turns equally, and 8 more are kept for users with no query running.
+
+On each node, all work on a query passes through `Admission::run_job` in jobs of about 5 ms, which includes formatting its result. A free worker goes to
+the user whose jobs have had least processor time, and to that user's youngest query. A user earns nothing by being idle. A query's first 20 ms
+have threads of their own, so they wait for no long query. All these threads yield to those of ingest and finals.
+
+A large result counts with a few MiB until its client has read it, and
+while such results fill that share, more are refused with `53200`.
+
+A timeout or a cancel stops a query's work on every node, also in the middle of an expression. A step that takes over 0.2 s of processor time
+gives its worker's place to a new thread, so slow queries hold up neither others nor finals. A node allows one such step for each 32 MiB of `--memory`, up to 256.
+
+Without room to spill, a plain scan goes on without holding pieces back, and fails with `57P03` if it then loses a node. Spill files have
+no names, so their space comes back when the query ends or the process dies. `query_spill_bytes` in `/metrics` shows it.
+
+A user's `millrace.max_queries` is a queue ahead of these. A statement holds its place there until it ends, so the several queries of one `UPDATE` cannot wait for each other.

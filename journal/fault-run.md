@@ -218,3 +218,84 @@ A small table gets summaries only two minutes after its last flush. Erasing a sp
   now required to move only once the faults are over.
 - Paused nodes once answered. The shell that had started the run had exited, and the kernel wakes the stopped members
   of an orphaned process group. Start a background run with `setsid`.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### The fault run
+
+It records what clients send and get back, and then judges that history, which takes about a quarter as long again. `test_checker.py` shows
+that each check rejects a doctored history. It needs Python 3.11, and `clang-22` once, for `build/fault-shim-*.so`.
+
+A loaded machine can miss a deadline with no fault at all, so here CI holds only the 60 s of a change, and prints the other delays. It holds the deadlines in simulated time: those of finals in the
+simulation, and those of refusals in `src/query/tests/refusal_test.cpp`. `--enforce-delay`, or
+`MILLRACE_ENFORCE_DELAY=1` for the test, makes a late final or refusal a failure, and also the refusal of a write that has its majorities.
+
+| clients | what they do |
+|---|---|
+| Seven feeds, 1,500 records a second | Give up on requests and resend through other nodes. One uses `INSERT`, one `millrace feed`, and the rest HTTP. Two also send duplicates, conflicts, and late and future records, of which the table saves those within 20 s. One stalls and dies |
+| A feed, a reader and a subscriber of a second table | Write 1,000 records a second under a retention of 30 s, and count them, ad hoc, through a view and through a roll-up |
+| Subscribers | One stays on each node, five move by cursor, three apply `emit=changes`, two follow a top N, and one stops reading for up to two minutes |
+| Two readers on each node | One reads records, counts and views, new and old, also under `allow_incomplete` and with so little `work_mem` that they spill. The other reads single keys, ten times a second |
+| Operators | Create, follow and drop views, `restate` and `seal`. One adds columns, and at once writes each through every node |
+| A clerk | Makes every kind of change to [the grid](one-table-in-the-fault-run.md#the-grid) |
+| A bookkeeper | Changes two reference tables in one transaction, which it commits, rolls back or gives up, and reads them on any node |
+
+### Faults
+
+Up to three overlap. `--only` picks kinds by these names.
+
+| | faults |
+|---|---|
+| Processes | `kill`, `kill_two`, `kill_all`, `pause`, `pause_two`; `reboot` and `reboot_all`, which also remove the witness; `depose`, in which a paused node wakes cut off |
+| Links, through proxies | `isolate`, `isolate_all`, `mute`, `deafen`, `cut_link`, `cut_one_way`, `delay` |
+| Disks | `empty_disk`, `old_disk`, `old_disk_and_reboot`, `flip_log`, `flip_component`, `flip_manifest`; `amnesia` and `old_machine`, in which a node forgets writes while their only other holder is down |
+| Devices | `slow_disk`: a sync takes 0.1 s, 0.5 s or for ever; `full_disk`: 100 MiB is reported free; `failing_disk`: syncs fail |
+| Clocks | `wrong_clock`, `jumping_clock`, `start_with_wrong_clock`: by 3 s to 400 days |
+| With `--moves` | `drain`, which is then undone; `remove`, after which the node joins again; `replace`; and the simulation's last two plots, `there_and_back` and `outlive_newcomers` |
+
+With `--lose-power`, which needs root, each node has an ext4 file system of its own, and a reboot drops what was not synced. The faults of the row Disks are left out then.
+
+With `--moves`, three nodes found the cluster, the rest join under load, and a node is replaced after 10 s of silence.
+Components merge only if the run crosses a multiple of ten minutes. Retention gives finals 20 s without a fault, or 90 s in all,
+so it moves only now and then among all these faults: `--only wrong_clock jumping_clock delay cut_link` tests it more.
+
+### Checks
+
+| promise | check |
+|---|---|
+| 1 | Every acknowledged record is in the table at the end, with its values. Every record set aside is kept, and for a true reason. `restate` moves the late ones. Retention removes what is old, and nothing else. A transaction is made whole or not at all |
+| 2 | No key is stored twice or called `saved` twice, and nothing is stored that was not sent. No provisional result counts more than was sent |
+| 3 | Every final equals the checker's own recomputation. None is repeated, out of order or missing, and every subscriber is left with every restatement. One that stays on a node gets each within 60 s, not counting outages and that node's faults. The watermark waits for each feed, or the final names it. A roll-up keeps every window. Any other view shows none that retention has cut, and a subscriber that retention outruns is told so |
+| 4 | While a partition has no two replicas that can talk, no read that needs it is answered and no later window turns final, even when `CALL seal` asks for it. While that is true of all partitions, no new row gets an outcome. With `--moves`, only that last case is known for sure, and judged |
+| 5 | Each answer has all that was acknowledged before it was asked for, unless it came with a warning, and nothing that the table lacks at the end. A node that is cut off answers none |
+| 6 | Every other error says to try again, also that of a backup or a restore, no node ends by itself unless a sync fails, `millrace feed` does not give up, and the cluster heals within two minutes |
+
+### The upgrade run
+
+This run has users, and begins with the previous release's own program. Its nodes go to this release and back, among `kill`, `depose`, `old_disk` and `empty_disk`. The upgrade is finalized under load, and those faults strike again.
+From then on, two subscribers and a reader are under row policies, and the reader's keep changing. Another subscriber logs in by tokens that last 4 s, from a real provider that keeps changing its keys, which needs Node.js. `run --users` has them among all kinds of fault.
+All the clients and checks above take part, though the grid's records expire only after finalizing. There are two more clients:
+
+| client | what it does | check |
+|---|---|---|
+| A historian | Updates, deletes, erases and vacuums old records that have summaries | After each change, their hourly totals equal its own, ad hoc and through a view |
+| A warden | Gives users a right through two roles, and takes it away in one of six ways | No node then honours the right, even in its first request after a pause or a restart. The audit log has no password, no creation twice, and no acknowledged one as failed |
+
+A missing row of the audit log is no failure here, because disks that are full or out of reach may cause one. `tests/access/test_audit_log.py` checks for those.
+
+### On separate machines
+
+`record` and `check` need only Python 3.11. Cause the faults by other means, and end them before the time is up.
+
+```sh
+python3 -m faults record history.jsonl --http a:7480,b:7480,c:7480 --seconds 600 \
+  --ca-file millrace-ca.pem --password-file admin-password
+python3 -m faults check history.jsonl faults.jsonl
+```
+
+`--feed-command 'millrace feed --cluster a:7400 ...'` adds the native feed.
+`faults.jsonl` is optional. Its `Fault`, `Outage` and `Isolation` lines, which `tests/faults/history.py` defines, say what was broken
+when; promise 4 and `--enforce-delay` need them. `python3 -m faults nemesis DIR` is the other half alone: a local cluster
+and its faults, for any load.

@@ -123,3 +123,35 @@ Of a node's 745 MB of live memory at 55 s, the heir's entries are 240, slices 22
 A bucket closes in every partition at once, and its merges ran at full speed on half of the workers: for the full fleet, 13 GB read and 12 GB written in one burst, on the disks that the log
 syncs to. They now take rows four times as fast as the node has lately flushed them, which follows any load without a setting. Its effect on acknowledgements could not be measured on the
 loaded host.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Flushes
+
+A slice becomes a component a few seconds after the watermark passes it, though late records still trickle in, or when memory or the log needs the room. One that the watermark
+has not reached waits for slower feeds until its partition has had no record for 40 seconds, or until it has had none itself if it is over
+an hour ahead. It takes along the strays of its period, and the few late records that come during its flush become strays. Neighbours in one bucket that the watermark has passed and that are due together, as after a backlog
+or a load, become one component of up to two million records. Long rows are cut into components of a thirty-second of `--memory`, between 4 and 128 MiB.
+
+The other strays are written each time 32,768 have gathered, or 262,144 while the watermark stands still; those ahead
+of the watermark are then cut by time into a few components. Up to 16,384 strays are saved inside the manifest instead, so
+a sparse table makes few files, and a fast clock's records do not overlap live traffic.
+
+### Merges
+
+Merges only save space and reading time. Neither writes nor windows wait for them. Components are merged when their
+bucket of event time closes: 10 minutes, then 2 hours, then a day, until the result has 4 million records, or 12 million within 10 minutes. A bucket also closes when its stream stops. A busy
+table's records are therefore merged once, whatever its retention. Records that fit in no bucket are merged 16
+components at a time, and so are late ones whose components overlap. A merge has up to 64 inputs, and fewer if those would need over a seventh of `--memory`: 12 at 256 MiB for a table with text.
+A bucket that reaches that many is merged before it closes. While records arrive, a bucket that the watermark has not passed is left alone, up to 256 components.
+
+The smallest merge goes first, behind all other work. A node merges four times as fast as it has lately flushed, and at
+least a million records a second, so a bucket's merges are spread over a quarter of the next. A tree whose stream has stopped
+does not wait. If a tree falls a whole merge behind, merges go twice as fast and take turns with
+ad-hoc scans until none is due, and `millrace_lsm_merges_behind` is 1. `millrace.tables` shows `components` and
+`merge_backlog_bytes`.
+
+Once a tree has over four merges due, and its node more bytes than a quarter of `--memory`, merges no longer yield. They get threads of their own, at the priority of writes, until
+that is no longer so. On a node with no processor to spare, that lowers the [peak rate](../docs/guide/feeds.md#past-the-peak) to one at which they keep up. A merge that is paused, hangs or has no room to start holds nothing back.

@@ -26,3 +26,17 @@ Three rules keep the rest simple.
   Views also decoded all their logged changes at once, so a node with 256 MiB reached 365. They now take a share of the keys at a time. The statement ends in about 90 s, and a node reaches 278 MiB, or 239 without the program's pages.
 - A restore rewrote the manifest without the new fields, and reset the tombstones' positions. They now go on from one log to the next.
 - Keeping the count of records exact when a row expires just as it is hidden took a special case for each race. Those were removed. The count may then be slightly low, until the tree has no tombstones.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Tombstones
+
+One log entry hides a key's row with a **tombstone**, and adds the new row unless the key is deleted. A tombstone has the key and a position, never a row number.
+A slice that a leader has filled also notes which of its rows are hidden, so a scan of it compares no keys.
+Each component says through which position it has applied them, so a scan that overlaps no later one filters nothing.
+
+A flush leaves out hidden rows, and writes tombstones to components of their own, sorted by ten minutes of event time and then by key. The manifest carries those whose keys have a row
+in memory, and up to 4,096 others. Merges leave out hidden rows too, and a component is written again once its time has a quarter as many tombstones as it has rows.
+A tombstone goes when every component of its time has applied it. That of a deleted key also waits for retention.

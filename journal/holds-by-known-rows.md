@@ -66,3 +66,20 @@ A write that the clock's log knows of is answered only once its end is logged to
 ## Formats
 
 A known write is told by two maps that reports already had: `earliest` and `typical` give its span. A clock of 0.5.1 reads that rightly too. So busy tables keep moving before `--finalize`. Names for a failed request on another node begin after it.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Holds
+
+Each sender tells the table's clock of its running requests four times a second, and of an unnamed one before its first row is sent. Whenever the watermark passes times that such a request may still write, finals name it.
+
+- An unnamed request keeps its first eight batches back for up to 250 ms, so that a short one is known whole before it begins.
+- Writes that overlap without a gap time out together: the watermark goes as far as it was due `feed_timeout` ago.
+- When unnamed writes have kept a move back for a second, it takes its turn. New transactions, and new writes with known rows before it, wait until the running ones have ended, for at most a second. No turn begins while a write that is over a second old is in the way. After two that fail, the pause between turns doubles, up to 16 s.
+- A node of 0.5.1 cannot be made to wait. So until an upgrade is finalized, a turn passes the young writes that never asked to begin, and finals name them.
+- A sender that stops reporting holds for 3 s more, or for 30 s if a stream of it had run for two. A new leader of the clock waits only for the rest of that. Finals name its writes for ten times as long, since it may only have paused. That leaves out a named request whose input had all arrived, because its client sends that again elsewhere.
+- Reports can overtake each other, when one waits behind a cut link. Each has its sender's age, and only the latest says which writes are running.
+- Records wait 1.5 s for a clock that does not answer. Their sender, be it a node or a client, then reports through three nodes of the table, and goes on unannounced only if those get no answer either. A new leader gives senders 600 ms to report, and waits as above for those that the last one knew of.
+- Rows that go unannounced name their sender, and their partition tells the clock in its stead (`partition/routing/unheard_write.h`). If the clock does not answer the partition either, that logs the sender with the rows, and gives no later time to a final until the clock has heard. The watermark then waits 3 s for the sender's own report. Finals name whatever it passes without one, or had passed already.

@@ -106,3 +106,46 @@ strike the recovery with crashes, pauses and cuts.
 ## What is provably lost
 
 K12 is a saved window of which some pages and all records are gone. The missing rows exist nowhere, and the rest alone would be a wrong answer. So the error is right, and is a stated limit.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Recovery
+
+1. `millrace recover` surveys the nodes and makes a plan: a random id for the new incarnation, the nodes that it gives up, and the voters of each group that waits (`node/diagnosis.cpp`).
+2. Every survivor stores the plan in its `identity` file. Only then is it activated. A survivor that misses the activation takes it up when it meets one that has not.
+3. The incarnation is part of the tag that every message carries, so activation cuts a node off from all that have another.
+4. The groups are **rescued** in order. A rescue makes the plan's voters the group's members, all struck out, so the election needs each of them and the best log wins.
+
+| first | then | last |
+|---|---|---|
+| The catalog elects a leader, and logs the plan | Clocks and shards elect theirs | The catalog's leader has each table's clock log the loss, and opens the table's partitions |
+
+So no clock deletes by a retention that is not yet in doubt, and no view keeps what its table has lost. Nodes that were given up are replaced at once, and leave the catalog when they hold nothing.
+
+Nodes with different tags exchange only their lists of incarnations (`catalog/model/incarnation.cpp`):
+
+| the two nodes | what happens |
+|---|---|
+| One's incarnation came from the other's | The older stops, and tells the rest of its incarnation |
+| The same, but the older has a newer catalog, which lacks one of the plan's survivors | Both stop, unless the operator has since chosen the successor by recovering it again |
+| Neither came from the other | They are two clusters, and ignore each other |
+
+A client follows its cluster into a successor.
+
+### Losses that nobody accepted
+
+Old disks look like a reboot to their group. So if most of its disks are old, or one is old and one empty, it goes on, and it is others that notice what is missing. They log an error and count `raft_losses_unaccepted_total`.
+
+| the group | is found out by | and then |
+|---|---|---|
+| A partition | The table's clock, which records how far each has come | Its windows are restated |
+| A clock | A node that has had a later reading, a partition that has logged a later watermark or restatement, or a subscriber whose cursor has one | All windows are restated |
+| The catalog | Any node with a later copy. So that the two cannot be confused, the catalog skips versions and about 100,000 ids whenever most of its nodes have rebooted | That node stops. Retentions are in doubt, and logins are locked |
+| Any | A replica with committed entries that its leader lacks | Its node stops |
+
+The clock's record of the partitions is up to a second old, so two rules cover a final that came since. A leader whose election may have lost entries asks the clock for its seal, and marks the time from its own seal to that one as changed.
+And a leader gives out no pane with a late record until the clock has committed that record's place in the log.
+
+If the clock's disks go back together with the partition's, only a cursor can show it. A cursor names the last restatement, so it cannot show the loss of a late record that no restatement had numbered.

@@ -60,3 +60,17 @@ The figures are processor time in ns a record, over six rounds each with consecu
 
 Nearly all of the difference is the dimension's index, and half of its search waits for memory. 30M meters were not measured here.
 Seeking a million scattered keys from the client's node took 2.7 s of processor time, in one run of a fully optimized build.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Joins
+
+Only the scan looks attributes up. Its **widener** adds them to each batch of stored or changed records, with one lookup for each distinct join, and the steps above see them as columns.
+The dimensions come from the same snapshot or change log entry as the records, so a pane is still a function of the partition's log.
+
+| exception | what happens |
+|---|---|
+| A join's key fails for a record | The widener takes it for NULL. Each set that uses the join computes the key again, so the error reaches only those that want that record |
+| A join's keys take too long | The widener gives that join up, and its sets turn slow |

@@ -76,3 +76,12 @@ The rest is librdkafka's: an allocation, several locks and a reading of the cloc
 | Our own client for fetches | It would have to repeat TLS, SASL, the compressions and aborted transactions |
 
 No broker was to be had from Debian or conda-forge, so none of this has run against Kafka itself.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Avro and Protobuf
+
+A message means what its JSON means. As a shortcut, a message whose fields are all single values goes straight into columns, if there is no transform (`kafka/flat_records.h`).
+The shortcut takes a message only if that gives exactly the record that its JSON would. Any other goes by way of JSON, and so do the next 256, so every error has one source.

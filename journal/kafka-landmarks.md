@@ -59,3 +59,20 @@ Two cases cannot be decided without topic ids. In both, the group keeps its offs
 ## Later
 
 The exemption for busy partitions [made records late](bugs/leads-13-busy-log-replaced.md), so every load is now checked first. The first undecidable case is now [reported as a possible loss](bugs/clients-K4-expired-landmark.md).
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Kafka logs that change
+
+Each offset is committed with a checksum of the last message read, and a message is used only after a second reading of all messages since the last check has given the same.
+So new messages are fetched twice. A backlog is fetched once, since one message at its end vouches for it. A reader makes that check when it starts, after every fetch, and every five seconds while a partition is quiet.
+
+Debian's librdkafka has no topic ids, so a log is known only by its messages. If retention has deleted the last one read, the reader makes sure that it skips none that remain.
+Unless the log then still ends where the reader left it, `last_loss` says that messages may be missing.
+A new log passes for the old one if the group keeps its offset, and the log either has that very message there, with its timestamp, or begins just at the offset, as the old one was seen to.
+
+A backlog's last message is sought before the first open transaction, and further back if the log ends in aborted ones. librdkafka gives nothing while it skips aborted messages, so its statistics say whether it is getting on.
+
+After a loss, the feed is named as missing from its progress on. If retention made the gap, that ends with the first ten records behind it. Otherwise it ends at the time when the loss was found. The table's lateness is added to both.

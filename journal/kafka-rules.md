@@ -70,3 +70,21 @@ The passes of a subscription that has been disabled since 0.5.0 are not finished
 
 A round trip for each load, two changes of the catalog for each reader and each change of a subscription, and one call to the readers' nodes when it is enabled. Messages of an earlier rule are decoded twice when they are read again.
 A change stops reading for a moment, and cannot be made in a transaction while the subscription is enabled. A reader that cannot reach its topic after a failover keeps the rule from changing, until it can or the subscription gets another group. Rules that were changed under 0.5.0 are not known.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Kafka passes
+
+- Enabling a subscription opens the next pass of every partition in one change of the catalog. Its readers then need the catalog only for a partition's first invalid message, a loss, or a message that an earlier pass has refused.
+  Until an upgrade from 0.5.1 is finalized, a partition's first record needs it too.
+- A rule changes only while every pass is closed. A statement pauses an enabled subscription for that, and any node resumes one that has been paused for 30 s, as when the statement's node died or a later statement of its text failed.
+- Each reader closes its passes when the subscription is disabled or dropped. The first reader of an enabling stops at once, since it knows what was written. The statement records each reader's term to tell which is first.
+- Any later reader, as after a failover, knows only that its predecessor had not passed the log's end when it took over. If the subscription is disabled before it has come so far, it reads on to the log's end. If it is dropped, its passes stay open for the next of that name.
+- A reader that waits for a zone closes its passes without reading on.
+- A message that is read again goes by the first pass that makes a record of it. If some of its records are invalid there, a later rule takes it over if that gives the others the same keys.
+  A time in the repeated hour goes on only to a transform or `repeated_hour` that puts it in one of its two passes, since 0.5.1 may have saved it there.
+  If its rule dates from before the upgrade was finalized, only a transform will do, since that can state each message's own pass.
+- If 0.5.1 changed a rule while no reader could close its pass, nobody knows which rule the messages after the group's offset need. That partition is `failing` until the offset is set with Kafka's tools, to where the new rule begins.
+- A subscription that has been disabled since 0.5.0 has open passes, and no reader runs for them. Its rule can change once it has been enabled and disabled.

@@ -68,3 +68,13 @@ A large set is filled by a scan of its own, so each record is read twice. When t
 **Created late, the alarm did delay others.** With 140 s of records stored, its first final came after 39 s, and was right. Meanwhile the six cores were full, acknowledgements took up to 2.5 s, and one
 round of the grid's finals came 5.6 s after due. Those records were scanned about six times. The likely causes are the doubling in mid-course, and stretches that had grown over the empty part of the hour and were then too much,
 which each shard finds out for itself. Only the splitting of inherited panes was moved off the urgent workers afterwards, and that was not run again.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Large views
+
+An alarm on [silent meters](../docs/guide/recipes.md#silent-meters) over 30M meters takes about 115 bytes for each on the mergers, and runs beside the [benchmark's](../docs/internals/benchmark.md) 600 views on six nodes of 7 GiB.
+A set that large is filled by a scan of its own, so that no other waits for it. Creating it on a table that has records takes several cores until it has read
+one window, and other new views get their first results only with it.

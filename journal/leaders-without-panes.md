@@ -89,3 +89,41 @@ Part of that gain is fewer revisions: every erasure used to bring one.
 
 Stragglers are logged twice. A merger that fails has its successor read up to 10 s again.
 An erasure still has every open window of a followed view assembled again, at most once in 7 s, though only changed ones are sent.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Slices, deltas and tails
+
+| part | what a leader reads | when |
+|---|---|---|
+| **Slice** | The stored records of 5 s of event time | Once the **read mark** has passed them. It follows the slowest feed that keeps up, and is at most 16 s behind the fastest |
+| **Delta** | The rows that were added or removed after the panes' cut, from a **change log** in memory | With each seal, and about every 12 s otherwise |
+| **Tail** | The stored records after the last slice, or those that were added since the last tail | For a revision or a read of open windows |
+
+A slice's pull has each partition log the read mark first. From then on, every entry puts the rows that it changes before that time into the change log, on every replica.
+A merger applies an answer and its cut together, and only to the panes that it was asked for. So each record counts once.
+
+A table is **busy** if a slice has 100,000 records. Its views whose `revise_every` is 5 s or more have no tail: they are revised just after a slice has come, and no leader is asked. So a busy table's records are read once, and a quiet one's twice.
+
+A busy table's seal takes only the deltas of the time that it seals, and of earlier time. The panes that stay open get their **stragglers** in a round of their own, when the watermark is 6 s past a multiple of 10 s.
+So each stretch of open panes has its own cut, and the next seal has only the last few seconds' stragglers to wait for. It never waits for that round: if both are under way, the round's answer counts only for later time.
+
+A merger asks for each slice as soon as the read mark passes it, with up to eight under way, and adds them in order. So a leader may be slow for most of the table's lateness without delaying a final, if it keeps up on average.
+On a busy table every shard asks for the same 5 s, and its seals wait for those. So a shard's new merger catches up from what the leaders have scanned for the others.
+
+| exception | what happens |
+|---|---|
+| The slices under way would take a quarter of the views' memory | Fewer are asked for. A new merger starts with two, and a slow set has one |
+| A busy table's set is 2 minutes behind the read mark | It asks for 20 s at a time. A set that is catching up joins the others where they are |
+| A set of a quiet table is behind, or any set is 15 minutes behind | It reads longer stretches, one at a time |
+| A leader's partitions have changed since it scanned a slice | For a shard that still asks, it scans the ones that it has gained. If it has lost one, it scans the rest again |
+| A merger asks for a slice that the leader has kept, as after a widening or a failover | It gets that slice with its old cut, if that is at most 35 s old and records have only been added since. Its next deltas are then the same as the other shards' |
+| An entry changes over 4,096 rows before the read mark, while the change log is half full | Only their times are logged, so the next row applies |
+| The change log lacks some rows, as after a restart or in a load of history | The open panes from that time on are dropped, and read again. A busy table's read mark then follows the slowest feed, until that has caught up or has stood still for 10 s. If it keeps happening, the set rests for up to a minute, and its seals read their own time |
+| A tail's records were corrected or flushed | The tail is replaced whole. If it hardly grows, as while the watermark is held, the read mark goes past it |
+| A busy table's slice is late | No tail is read for 5 s more while event time still moves |
+| A tail takes 2 s | A busy table does without tails for 30 s. Another's revisions rest three times as long |
+| A partition is missing | Slices wait, and revisions are `incomplete`. A busy table's stop, until the clock has lacked that partition for 10 s |
+| The cluster is not [finalized](../docs/guide/operations.md#upgrading) | There is no read mark, so seals read their own time. Revisions stop while a merger and a leader run different releases |

@@ -72,3 +72,32 @@ machine. A node still sleeps six times in a beat: for the beat, two envelopes, i
 four envelopes and five wake-ups each, come to about 40 before any row is touched. Twenty-four nodes with TLS and that load on each took 66 ms a second in loop
 and log, with 600 views: 26 in the kernel, 10 in OpenSSL and 9 in consensus, RPC, links and the allocator. Reaching 3 cores needs fewer requests, which means fewer leaders while
 the load is light, or relays from far fewer nodes than 128. [Both were tried later.](relays-and-leaders.md)
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### The beat
+
+| load | the beat |
+|---|---|
+| One request at a time, or under 4,700 records a second | None: a write is proposed at once |
+| More | 1, 2, 4, 8, 16 or 32 ms. The last is reached at 150,000 records a second |
+| Senders that wait for each answer | It is halved for as long as its second half brings next to nothing |
+| 131,072 rows wait on a node | It comes at once |
+
+At 16 ms and more, clients' requests stay in their sockets until the beat, and so wake nobody. Anything else that
+such a client sends waits with them, until it has not written for 2 to 4 s.
+What a [relay](../docs/guide/scale.md#what-goes-through-a-tree) has gathered starts the leader's beat at once.
+
+A row that may correct a stored one is first [looked up](../docs/internals/storage.md) on a worker. At 16 ms and more, the beat waits up to half a period for a search of at most 1,024 rows. If the table has no `version_column`, it waits at most 3 ms.
+A beat's searches of up to 64 rows share one worker, and any that has not begun after 4 ms gets its own.
+The corrections then share their partition's entry with the beat's other rows, so a request is committed in one round.
+
+### Links
+
+Two nodes share one connection, with two lanes. Raft's messages, heartbeats, pings and the answers to writes are urgent. Panes,
+results, copies of files and all requests are ordinary, and leave in frames of 256 KiB. So an urgent message waits behind less than
+1 MiB, beyond what the network already carries. A link with 256 MiB waiting is broken, and made again. A lost packet is sent again after about 50 ms, or 200 ms on Linux before 6.15.
+
+A client reports its feeds to a table's clock over a second connection, so that on a slow line the reports do not wait behind its rows.

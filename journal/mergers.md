@@ -105,3 +105,34 @@ unpacked, and three times packed. [Thirty million meters](large-views.md) needed
 
 With a million meters at ten times the clock's speed, a watermark held for 15 minutes gave all its 49,000 finals within 2.6 s, on three nodes. At that speed records are flushed between
 scans. Reading again as far as the next window edges made 2.8 scans a record, and took 3.9 s; as far as the next multiple of 10 s makes 1.6.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### The path of a final
+
+1. The merger has the slices of the window's time already, unless the table has hardly any lateness.
+2. The watermark passes an edge, and each partition logs it as its seal.
+3. The merger pulls the deltas of its panes, and any time before the edge that no slice has. Each leader answers from a snapshot that has the seal.
+4. When every partition has answered, the panes are **sealed**. The merger slides its sum to the new window, and publishes its shard's rows.
+5. The combiner waits for the shards that hold the view. The subscriber's node merges their rows by key, applies the subscriber's filter, and makes the JSON. [Another page](../docs/internals/delivery.md) has that path.
+
+- Finals come first. Slices, stragglers, revisions, large pane sets and sets that are catching up each have rounds of their own. A busy table's sets that go without slices seal with the large ones. A set of over a million groups is merged by the workers that run scans.
+  On a link, Raft and acknowledgements overtake panes and results.
+- A read of one view adds up only the groups of the classes that it takes. Reads that come within 2 s share the blocks that they decode.
+- A slide takes the same time however long the window is. Sums and counts subtract the pane that leaves, and other states use two stacks.
+- For a top N, each merger sends the best N of its shard, and the subscriber's node ranks those.
+- Older windows come from the mergers' panes as far back as those go, then from a roll-up's saved windows, and otherwise from the table. A node's subscribers that are at the same place share that work, and all views [share the scans](../docs/internals/views.md#reading-old-windows).
+
+### Failures
+
+| what fails | what follows |
+|---|---|
+| A leader | Its successor answers the pulls that were under way. It has the change logs already, and reads nothing else |
+| A merger | A follower is elected, and goes on from its copy of the sealed panes and their counts. The copy has the first stretch of open panes and its cut too, if that is over 10 s long. Panes need no consensus, since they follow from the partitions' logs. The copy has the panes that finals need, and the history in which records keep changing |
+| A merger, while a large window is fetched | Its successor has the same pages, unless a late record has just changed that window |
+| A gatherer | The shard's replicas keep it probed, so the merger goes another way before a seal needs it |
+| All three replicas of a shard | Each keeps the sealed panes of windows longer than a minute in a [cache on disk](../docs/internals/formats/window.md#cached-panes), about 30 s behind. Only later records and stretches that have changed are read again |
+
+A shard keeps a former part for 30 s. A new part that has not inherited its panes by then reads them from the table.

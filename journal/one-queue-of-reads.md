@@ -49,3 +49,32 @@ Savers polled for their turn every half second. They now queue for turns of a se
 - A stacked view's source is read by a new reader for each pull, which joins no convoy. One node still computes each view on a view.
 - A new view's first final is one scan of its window, as in 0.5.1: 28.8M records took 1.0 s on four cores. Five minutes of 30M meters are sixteen times that. That size was not run.
 - Each view has its own pane set in a shared scan. In one profile, packing and unpacking their panes took three fifths as long as the scan.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Reading old windows
+
+Windows that no merger holds are **recomputed** by whoever wants them: a subscriber's node, a saver or a query. It pulls a stretch of time from the leaders, assembles its windows, and pulls the next.
+Different nodes want different views, so each leader has one queue for a table's pulls (`source/read_queue`).
+
+1. Readers end their pulls at round times, from ten milliseconds to days apart. Each takes as long a stride as its memory allows.
+2. The leader goes through time in **steps**. A step is one scan for all the pulls that cover its slice, and ends where the first of them does. A longer pull is put together from several.
+3. Readers that have shared a step are a **convoy**. The next step waits for them to come back, and for readers just behind to catch up.
+
+A pull waits at most a sixtieth of its windows' age, between 0.1 and 10 s. So the finals of suspended views share a scan without being held up, and 600 views read a day's changes about once.
+
+| exception | what happens |
+|---|---|
+| A query reads | It waits for nobody, and shares a scan only with other queries that are waiting anyway. So does the source of a stacked view |
+| A view names values of the table's first key, is slow, or is read in slices or at a pinned moment | It is scanned alone |
+| A step has too little memory for all its sets | Those that it gave up are read again, a quarter as many at a time |
+| The partitions or the dimensions differ between a pull's steps | That pull is read again alone |
+| A node's readers have more than a quarter of its memory for views | Those above their share take shorter strides, or wait until others are done (`read/readers`) |
+| Restatements keep coming, as in a load of history | A convoy rests twice as long as it scans |
+| Records were added all over ten minutes or more, after 15 s without that | Subscribers wait up to 7 s for the rest of that batch |
+
+All the changed windows of a restatement are one read. It scans no records between them. From saved windows and other views it reads across short gaps, for as long as that takes little longer.
+
+Each node tells the first shard's merger what its recomputations cost, and how far its subscribers are if they wait for them. That is how `millrace.views` knows of views without panes.

@@ -39,3 +39,16 @@ It found none in 0.5.1. It missed [totals-1](bugs/totals-1-last-expired-total-lo
   Clocks have gone back by a whole day, so a local day counts as 48 hours. Under constant changes, three clusters kept 48.2 to 48.5 hours of due records. Each phase now makes over 50 due.
 - Only `57P03` was to excuse a restore. One node's full disk fails it with `58030` and that node's name, which is excused only during that fault.
 - The restore was to go into one node, but a cluster needs three.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### The grid
+
+One table has versions, a colocated and a small dimension, and twelve views: joined and stacked roll-ups, in hours and in local days, two that are replaced, two views of rows, and two that join `PREVIOUS`. `grid.py` has their SQL and their model.
+
+The clerk sends late records, versions and replays, updates and deletes, and changes both dimensions. It erases with and without `before`, also rows ahead of the clock. It shortens and lengthens the retention, and takes backups, while another client vacuums.
+It alone writes, so each read must equal the model exactly. While records are expiring it changes only later ones, and leaves those that may be going out of its reads of the table.
+
+Four subscribers and five publications must get each change of each window within 60 s, and end with the model's rows. At the end, a backup from the middle of the run is restored into a new cluster. That must equal the model of its time, less the later erasures.

@@ -70,3 +70,24 @@ That run scanned a third more records than 0.5.1, but further ones showed this t
 | The same again | 28.6M, 16.9M | 213,000, 205,000 | 98, 95 | 1,216, 1,206 |
 
 The longer runs have a feeder's move. On starved cores the shards' finals then stop agreeing in both releases, and subscribers compute windows from the records. All 1,036 disagreements that were logged in two such runs were of the counts of changes, which 0.5.1 compares too. None was of a torn window.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### One state in each result
+
+A window joins one version of each small dimension, and one state of each partition's share of a colocated one. But its panes come from several pulls, and each leader fetches small dimensions for itself.
+So every answer has a `DimensionStamp`. It says where each partition last changed what its records join, and has a digest of the small dimensions' rows if all partitions have the same. Panes whose stamps do not fit are never joined.
+
+| where stamps do not fit | what happens |
+|---|---|
+| A revision's sealed and open panes | That cannot last: a revision's pull brings all of them to one snapshot. A window whose panes differ meanwhile is skipped |
+| A revision's partitions or shards | It is skipped |
+| A final or a read from the mergers | The reader asks again, and after four tries computes the window from the records |
+| A recomputation | It starts again as a **pinned read**. Each leader keeps one snapshot for it. The reader names one leader's versions, and the others fetch those from that leader or refuse |
+| A patch of a saved window that reads some groups again | The window is computed whole, unless each key's records are in one group and only colocated rows have changed. Leaders set `is_mixed` if a dimension's change is among those that they give |
+| A view on a view | It takes the stamp before and after reading its source. If that has changed, it reads the source again as a pinned read |
+
+A pinned read cannot be overtaken, so reads and finals go on however often a dimension changes. It never uses the mergers' panes.
+It does use saved windows, which it patches from the pinned change logs, until it meets one that may have been saved after the pin.

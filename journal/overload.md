@@ -155,7 +155,7 @@ No. Their acknowledgements' p99 had gone from 65 ms to over 200 between two comm
 
 ## What is still missed
 
-[The manual](../docs/internals/benchmark.md#overload) has the figures.
+[The figures of 0.3.0](figures-of-0.3.0.md#overload) have the results.
 
 | miss | roofline | what is in the way |
 |---|---|---|
@@ -169,7 +169,7 @@ No. Their acknowledgements' p99 had gone from 65 ms to over 200 between two comm
 0.8M/s, but merges fell behind: 3,400 components and 29 GB after nine minutes, when it was stopped for want of disk, unchecked. A peak found in 40 s has paid for few flushes and no merge,
 and nothing slows writes for merges. A record's whole cost, about a microsecond there, is the roofline, so the steady peak was about what was offered.
 
-Never run: 15 minutes of an outage or hold with the full fleet, which need about 85 GB of disk, and a resend of hours. [The manual](../docs/internals/benchmark.md#overload) has runs of 3 minutes. Their misses were not profiled.
+Never run: 15 minutes of an outage or hold with the full fleet, which need about 85 GB of disk, and a resend of hours. [The figures of 0.3.0](figures-of-0.3.0.md#overload) have runs of 3 minutes. Their misses were not profiled.
 
 ## A hold and a resend on one disk
 
@@ -179,3 +179,35 @@ One run each of a92912d, with 30M meters and six nodes on four cores. They ran a
 |---|---|--:|
 | A feed holds the watermark for 3 minutes | Acknowledgements take up to 14 s | **18 s** |
 | The first 100 s are resent, after 3 minutes | 750 ns each, where a new one takes 1,160. Live feeds wait up to 12 s | **19 s** |
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Admission
+
+A node works on as many rows as it finishes in an eighth of a second, or longer if its disks or replicas are that slow to answer.
+If flushes fall behind, it also slows writes to their pace, well before its log or its memory is full.
+Further requests wait, before any work is done on them, so feeds slow down and lose nothing. Two rules share a full node equally:
+
+| half goes to | so that |
+|---|---|
+| The oldest event time, within each table | The watermark moves as soon as it can, and feeds stay together |
+| The feed that has lately been let through the least event time | Live feeds stay prompt while others send a backlog |
+
+Either rule can use what the other leaves. A feed whose event time stands still, or leaps, counts for no less than a quarter and no more
+than four times its bytes, so it can neither shut others out nor be shut out. Requests from before the watermark come last. Unnamed writes
+count as one feed for each process that sends them.
+
+A feed that moves through event time over twice as fast as the clock is also held back in two cases. A live feed never is.
+
+| while | it may go |
+|---|---|
+| Feeds contend for the node, and it is more than a second's work ahead of the oldest | No faster than the oldest |
+| A final that has subscribers is 1.5 s past its watermark, and every partition has a leader; or this node's panes have kept the mergers waiting for half that | A third as fast as the oldest did, and slower the longer that lasts. Resends are held back too |
+
+So finals do not fall further behind as a backlog grows, though on nodes with no processor or disk to spare they can miss their 5 s. A heavy view can slow a load of history, but not live records. When a held
+watermark leaps, all the windows that it passes are due at once, and take as long as their work: see the [benchmark](../docs/internals/benchmark.md#overload).
+
+A request that there is no memory to keep waits without its rows, and is asked for again when its turn has come. The library and the
+nodes' own ways in see to that. Rows that wait longer than their sender's patience are unacknowledged.

@@ -37,3 +37,20 @@ At first a flush that stood still for 5 s switched pacing off, so that its node 
 
 **The rate is not steady.** Single seconds ran from 0.1M to 15M. Followers still flushed for themselves 57 times, for a cause not found; at 80 times real speed their leaders may have declined.
 With a log of only 500 MiB, which is less than the open slices need, and on a busier host, a log still filled once, with 10 elections. Where memory is short, writes mostly stop at the limit rather than slow before it.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Pacing
+
+A write is acknowledged before it is flushed, so writes could outrun flushes. A node's **pressure** says how far they have. It is the greatest of these three:
+
+| of | 0 at | 1 at |
+|---|---|---|
+| Its log | 4 GiB | 5.5 GiB |
+| The log of a follower that it cannot commit without | 4 GiB | 5.5 GiB |
+| Its unflushed records | Seven eighths of [their share](../docs/internals/storage.md#memory) | All of it |
+
+At a pressure of *p*, the node admits 64 MB × (1 − *p*) / *p* a second. So the rate settles where flushes keep up, and no leader has to hand over.
+A log that has freed nothing for a minute is stuck, and exerts no pressure. It fills up, and its node hands over.

@@ -79,9 +79,31 @@ A set may have 0.75 to 1.2 GB on a node of 6 GiB. So ten minutes fit unless most
 
 Splitting by value needs no change to leaders: give the set one more key, a hash of the value. Mergers would send partial states, with each count in place of its values, and the subscriber's node would add them before `HAVING`.
 It must not be the rule, since a view by feeder would then send a row from every shard. So a set has to change its placement when it proves large, and pieces of two placements must never be joined. Keeping small sets whole on one shard needs the same.
-For both, put the placement in the set's definition, so that a change makes a new set. Put it in `AsOf` too, so that combiners and readers refuse mixed pieces while the shards move over. Neither is built.
+For both, put the placement in the set's definition, so that a change makes a new set. Put it in `AsOf` too, so that combiners and readers refuse mixed pieces while the shards move over. [Both were built later](widths-of-pane-sets.md), in other ways.
 
 ## Following
 
 Each `Follow` listed all of a node's views, and the merger searched them all whenever any had news. Now the list is sent once a second, and requests in between amend it. This was not timed.
 My first version left a view out of an amendment if it was no longer followed. The merger then sent its news again without pause, and a seed of the simulation never ended.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### What a merger keeps
+
+A set numbers its groups once, and its panes refer to them by number. A pane is **loose** while parts are being added up, with an array for each state. Then it is **packed** (`panes/packed_cells`), in the same bytes that the followers copy.
+A packed pane has blocks of 2,048 cells in the order of their groups. So a slide decodes only the states that its views use, and a few groups are read without the rest.
+
+A removal that takes a cell away **hides** it, and puts any new cell in a small pane beside the large one. Followers copy only that and the hidden keys. The running sums subtract the hidden cells, and the two stacks add up just those groups again.
+A pane is packed anew once it would hide an eighth of its cells, when it is joined, and at a purge.
+
+`DISTINCT` over integers keeps each group's values sorted and packed as gaps, each with the number of panes that have it (`expr/states/integer_bags`). Panes that come and go wait beside those until they are an eighth of them, so a late record costs little.
+
+| exception | what happens |
+|---|---|
+| A state lists values, as `DISTINCT` and exact percentiles do | The pane has one block |
+| The set has a sketch of percentiles, which cannot be negative | A removal packs its stretch anew |
+| The cluster is not finalized | Both of those, for every set, since 0.5.1 reads neither blocks nor hidden cells |
+
+`merger_bench`, in `bench/panes`, gives one merger its share of a large fleet, and reports bytes and time for each cell.

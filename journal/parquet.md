@@ -67,7 +67,7 @@ What stands in the way now:
 
 ## Conditional writes to S3
 
-A lake's writers will need writes that a deposed one cannot make. They were built with the renewal of credentials, and then taken out, since nothing used them: [patches/conditional-writes.patch](patches/conditional-writes.patch).
+A lake's writers need writes that a deposed one cannot make. [The lake's entry](lake.md) says how they work.
 MinIO ignores `If-Match` on a missing object, where Amazon refuses, so a lake must replace its files and never delete them.
 
 ## What the peers taught
@@ -77,3 +77,22 @@ MinIO ignores `If-Match` on a missing object, where Amazon refuses, so a lake mu
 - Of 24 of the Parquet project's test files, that value is the only difference from DuckDB. Two have a nested field, and load without it. `binary.parquet` has a zero byte, which no text can hold.
 - Parquet's `INTERVAL` is unsigned and counts milliseconds, and pyarrow shows it as 12 bytes. Exports have text instead.
 - The fuzzer found one fault in about two million runs: Thrift multiplies the size of a skipped map in an `int`. That size now has a limit.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Parquet
+
+`format/parquet` reads and writes the files, and knows nothing of tables. `format/readers/parquet_records.cpp` makes records of them.
+`typed_values.cpp` converts whole columns where the result is plain, and leaves every other value to be printed and parsed as in CSV. So both formats have one set of rules.
+
+A reader holds one row group's metadata, and for each field a dictionary and a page. It learns their sizes from the pages' headers, and waits for that much room beside the [compression windows](../docs/internals/loading.md#http-uploads) before it reads them.
+
+Whatever waits on disk is in a file without a name, so nothing is left after a crash. A node keeps it [where queries spill](../docs/reference/sql.md#memory-and-disk), under the same limit, and encrypted with a key that only that load has.
+`millrace feed` uses `$TMPDIR`.
+
+An export gathers a row group of up to a 256th of `--memory`, 32 MiB or about a million rows. It counts twice that among the node's [portals and cursors](../docs/guide/sizing.md#memory), and gets `53200` if they are full.
+Integers and times are written as deltas, and strings with a dictionary if they repeat. A column chunk has no least and greatest value if it has a NaN, or if one of the two has over 256 bytes.
+
+A `real` that fills a `double precision` keeps its exact value, and a decimal such as `101.00` fills an integer. Dates before 1582 are not moved from Spark's old calendar.

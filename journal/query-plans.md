@@ -111,3 +111,29 @@ Tables of 150 rows never reach the paths for runs and many batches, so every ten
 
 Garbling the scripts' statements token by token found no crash in the binder. Under the sanitizers it found integer
 division converting a NaN, for a row whose divisor was NULL.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Dividing the work
+
+- Leaders filter, join, aggregate and keep the top rows. Groups, `DISTINCT [ON]` and window functions whose keys include
+  the hash key are finished there, one partition or range of keys at a time.
+- A scan takes one of a leader's cores for each 12 ms of work, even if it has one partition. If they are too few or busy, followers that lead
+  little of the table help, from their own copies of the files. The leader names the files, so the answer is just as fresh.
+  It reads itself what a follower lacks or does not finish, and files with corrections that no merge has applied yet.
+  A query that gathers by key is divided within a partition only if the hash key includes the primary key's first column, apart from the time.
+- A table's other groups, `DISTINCT` and window partitions are shuffled among the nodes once they take more than about
+  32 MiB. The node that the client talks to does the rest: final sorts, set operations, and further groupings.
+- A join indexes one side: the one that is not a stream table or view, or else the right one. Up to 16 MiB of it is sent
+  to the leaders. A larger join runs inside each partition if it is on the hash keys of two tables with equally many
+  partitions (or of one table) and is no right or full join. Any other runs on the client's node.
+- A lane's partial aggregate has a table that fits the core's cache. It is emptied when full, unless the same keys keep coming, and rows pass it by
+  if it saves little. The merging aggregate divides many groups among 32 such tables.
+- `EXISTS` and aggregate subqueries that are correlated only by equality run once. Any other with an equality, `LATERAL` too, runs as a join
+  with up to 262,144 outer values at a time. If that run fails, each value has its own, so an error counts only if an outer row needs that row.
+  So it is without an equality, and where an outer value stands in a window function, a percentile's fraction or a `LIMIT`.
+- If a node is lost, its work is done again elsewhere and each record counts once, however many rows the client has had.
+  For that, rows flow in pieces, each held back until it is whole. A piece is a leader's records over periods
+  that no file straddles, or whole partitions if the query gathers by key.

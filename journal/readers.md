@@ -35,3 +35,18 @@ to accept: `101.0` for an integer, and `NaN` in JSON. Decimal commas are refused
 
 **Fuzzing** checks that cutting the input anywhere changes nothing. Within a minute it found a header with a stray quote, for which the choice
 of separator depended on how much of the file had arrived.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Formats
+
+A zstd frame may have a window of 32 MiB. To check a checksum first, a file is read twice, and a pipe or an HTTP body waits in a temporary file. A `numeric` or `jsonb` number such as `1e100000` is stored with all its digits: a record is invalid if that doubles its values and adds over 256 KiB more. Towards its 1 MiB count its texts, `jsonb` without the spaces after commas and colons, and `numeric` without a precision.
+A record is also too long if its JSON has over 1.125 MiB outside its strings, apart from spaces, or if its CSV row has over 65,535 fields. Both are refused before they are parsed.
+
+### Fields of the open column
+
+A field that was saved in the open column is the same as its value in a
+column added since, as the load that sends it again reads it. A restatement moves such a field to its column, unless the column rejects it, or the record was set aside
+before 0.4.0 and the value depends on a zone, date order, decimal mark, format or spelling of a number that is not known.

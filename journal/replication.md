@@ -70,3 +70,53 @@ had guessed from the catalog which moves were stuck. It now asks the replicas wh
 
 A follower learns of a commit with the next entry, or within 100 ms. `GroupOptions::prompt_commits` tells it at once, for one more message to each follower.
 No group of a node turns that on, since leaders answer the reads. Only a test of followers' state does, and its cost has not been measured.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### The shared log
+
+A node's groups share one log, in `DATA/log`. All that they append in one turn of the event loop goes into one
+direct write and one `fdatasync`, and into one message for each peer.
+
+| | |
+|---|---|
+| Syncs | A lone write is synced at once. Sustained writes wait 4 to 7 ms for company and are synced at most every 10 ms, unless 1 MiB waits or nearly all busy groups have joined |
+| Segments | They grow to 32 MiB, and are recycled once every replica has their entries and the local state machines have stored them |
+| Size | Past 4 GiB, or when the disk has less free than 1 GiB or the log's size, state machines are made to flush and nothing is kept for a replica that lags |
+| Age | A segment is recycled within an hour, whatever a replica that is down still lacks |
+| Full | At 6 GiB, if a state machine still has not flushed, or with less than 128 MiB of disk free. The node then hands over what it leads and takes no more entries, but for the catalog's and those that an election or a move needs. The other two replicas go on; if one of them is full too, writes are refused and reads go on. `log_full` is 1, and `millrace status` says so |
+| The reserve | Where a group has no majority with room, those 128 MiB take its seals and cutoffs, so finals and [retention](../docs/internals/storage.md#retention) go on while 2 MiB are free. Records that were logged ahead of those are taken too, but leave 32 MiB if a group has over 256 KiB of them. Leaders log saved windows while 34 MiB are left. 64 MiB of the reserve are [allocated](../docs/internals/formats/consensus.md#the-reserve), and count beside what is free |
+| Memory | An entry leaves memory once it is applied and sent. A follower that lags is fed from disk. Once unflushed records are a quarter over [their share](../docs/internals/storage.md#memory), a follower takes no more until it has flushed |
+| A write or sync of the log that the device fails | The node stops. Restart it once the disk is sound. It also refuses to start if the disk fails to read its log: give it an empty one |
+| Any other failure to write the log, as for want of room or descriptors | The node tries again, and meanwhile counts as one whose disk hangs. It stops after 5 minutes |
+| A manifest or small group's file that cannot be opened | That replica counts as damaged, and is rebuilt |
+
+A replica that needs entries which are gone restarts its log where the leader's begins, and fetches the state
+before that as files, three groups at a time. Each file comes from whichever peer has it and is free. If the log has moved on
+meanwhile, it fetches only the files that are new. It counts toward no majority until it has them all.
+
+A node starts sending and receiving such files at 200 MiB/s. Every 100 ms that rate rises by a quarter, or falls by a quarter if a write of the node's log took over 10 ms. It never falls below 64 MiB/s.
+
+### Failover
+
+Nodes exchange one heartbeat per pair, whatever the number of groups, and an idle group costs no sync. On a slow link, each arriving part of a long message counts as a heartbeat.
+
+| fault | noticed after |
+|---|---|
+| The leader's process ends | Its connections close, at once |
+| The leader is paused, or cut off in either direction | 1 s of silence |
+| The leader has less than 256 MiB of disk free | It hands over at once, to a replica that has more |
+| The leader's loop runs, but is too busy to serve its groups | 3.5 s, since heartbeats leave between its callbacks |
+| The leader's disk hangs | Its followers commit without it, and it hands over after 2 s. So it does if only a read hangs. Scans, finals and reads of views then go on at the new leaders |
+| The leader's flushes fail, all stand still for 2 s, or one does for 5 s | It hands over once its [pressure](../docs/internals/replication.md#pacing) is over 0.9 |
+
+An election then takes two round trips and two syncs. It begins with a trial that changes nothing, and a replica
+that still hears its leader refuses it, so one bad link deposes nobody. Time in which a node itself did not run is
+not counted as its peers' silence. The first replica of a group is its preferred leader, and gets leadership back
+after it has kept up for 2 s, unless its last sync within 30 s took longer than that. Replicas stand in their order, so the next leader is the [heir](../docs/internals/storage.md#followers-copy-their-leader), unless the other follower has a longer log.
+
+A process whose call waits for a silent node asks that node's successor whether it has lost it too, and if so turns there at once. So
+processes that call each other in a chain do not each wait a second. A node that hears no other stops dialling new ones.
+A node that has lost its link to a leader calls it through another replica, or through some other node if it reaches at most one of them.

@@ -25,3 +25,21 @@ After a node was killed there, the first insert took 0.2 s. Health returned 2.2 
 
 **Memory is hardly better.** An empty replica takes about 17 KiB, and half of that is its two trees. Making those at their first row was not built. So 150 MB is missed with 6 partitions, and far missed with the default of 64.
 `CREATE TABLE` refuses what would not fit. Tables with materialized views do not rest.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Tables that rest
+
+A table **rests** about eight seconds after it was last read or written. It does not if it has a materialized view, `idle_advance`, a partition without a leader, or records that expire within two minutes.
+
+| | awake | at rest |
+|---|---|---|
+| The table's clock | Has a round twice a second | Only logs the time, every 200 s |
+| Each node reports to that clock | Twice a second | Once a minute |
+| A leader speaks to its followers | Every second | Every 30 s |
+| A replica is ticked | Every 100 ms | Every 8 s |
+
+A request, or a change of leader, wakes the table on that node. Its report wakes the clock, which wakes the other nodes. A failed node is noticed as soon as ever, since heartbeats go on.
+Likewise, the scheduler of flushes and merges looks at a tree without work only once a minute.

@@ -45,3 +45,16 @@ The first plan was to replace the rows by tombstones, but that tree has no key a
 
 One flipped bit in a shared component made the next `--keep 1` succeed with a backup that could not be restored. A backup now reads back every piece that it reuses.
 Comparing the store's ETag would spare the transfer, but a directory has none, and an ETag says what was uploaded and not what the store can still give. Reading a sample would find the damage only after `--keep` had removed the last sound backup.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Backups
+
+Each partition's receipts are an object of their own, and `DROP TABLE` copies them into the catalog. A restore collects those of all the location's backups and of its cluster (`backup/command/known_erasures.h`), finds their keys by hashing the image's, and logs them as rules with a sweep (`backup/node/later_erasures.h`).
+A saved window that `before` cuts is computed again. If it has no input, it is blanked only for an erasure that came after the backup. So is every total that still has its source's windows.
+An invalid row may have expired before the erasure searched for it, and a receipt cannot be searched for in a text. So after any later erasure, a restore writes the tree of rows set aside again without the invalid rows' texts.
+Colocated dimensions get the receipts that their table has gained since they were attached.
+A restored roll-up counts as unpurged, so that the next `VACUUM` deletes its replaced rows. A partition that gets receipts from its cluster asks for one at once, since the logs may have a dropped table's rows.
+A table's identity follows from its cluster and id, and a restore stores it in the new table. `--as` draws another, and lists the ancestors (`backup/command/kinship.h`). [The journal](restores-refuse-or-wait.md) says when a restore refuses.

@@ -72,3 +72,31 @@ This happened at 38 of 180 simulated moments. Pausing the saver never caused it.
 
 A saver's read logs the number that its heads claim, which may be lower than the one that they include. Otherwise, saving new windows in the rests of a long batch would fence that batch off.
 A stand-in and a merger may save side by side and fence each other. The loser's pause doubles each time, up to five minutes, so the other's batch can end.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Roll-ups
+
+One merger of the table is each roll-up's **saver**. When a window closes, it reads the rows with their states, [writes them](../docs/internals/formats/window.md#saved-windows), and tells the table clock how far it has come.
+After a restatement it patches the saved windows:
+
+1. The leaders aggregate that restatement's rows from their change logs. This names the touched groups.
+2. The saver seeks those groups' saved rows, adds the new records to their states, and subtracts the removed ones.
+3. It reads a group's records again if the view has no such states, if `HAVING` had left the group out, if it may have lost an extreme or its last record, or if the window may count those changes already.
+4. It writes the new rows, and then a head that names them.
+
+A node's savers take turns of a second at this, in order. They rest three times as long as they work, unless an erasure waits for one of them. A `VACUUM` has turns of its own, whose first 0.2 s need no rest. A saver needs no turn while it waits for a scan.
+While a saver pauses between batches, it takes step 1 every 10 s, since the change logs keep their rows for only a minute.
+
+**A head says which changes its states may count, and only later ones are added.** So each change counts once, whichever saver goes on after a failure.
+Records that are read again may include later changes. The same pull gets those from the change logs, and the saver takes them out again. If it cannot, the head says so.
+A read cannot either. If a later change may then have moved a record between groups, the window is computed whole.
+
+**A window whose records have expired gets no later change.** The leaders may still give those records, so the saver asks the clock for the cutoff after it has read and before it replaces heads. If that has passed one of their windows, the batch starts again.
+
+A window is computed whole if the view keeps a top, if the window has failed or is new, or if no change log has the rows.
+So is one that the mergers still hold, if most of its groups would be read again.
+
+A reader that meets an outdated saved window, which no merger holds, takes steps 1 to 3 by itself, with the pending changes too. It writes nothing.

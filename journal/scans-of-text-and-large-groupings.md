@@ -53,3 +53,21 @@ These are seconds of processor time on three nodes. The meters had 38M readings.
 - `count` of a text column decodes it, for 37 times DuckDB's millisecond. `approx_count_distinct` of 1,000 small groups takes 7 times, since it is exact up to 512 values.
 - `count(DISTINCT)` of 700,000 values scattered over 4M records takes a half more processor time than before: 0.26 s for 0.16 alone, 0.28 for 0.21 by 2,003 groups, and 0.60 for 0.43 in the form of ClickBench's Q9. It was not profiled.
 - A step of `WITH RECURSIVE` waits for a worker. Counting to 10,000 took 3.4 s on a very busy machine.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Other data, and every function
+
+`bench/versus.py` needs only a Python with DuckDB's module, and `psql`. It makes up its own tables, and prints each system's processor time for each question.
+
+These ratios are Millrace's processor time over that of DuckDB 1.5.1, so lower is better. They are from four cores of a busy machine, and vary by a fifth.
+
+| questions | geometric mean | over 4 times |
+|---|--:|---|
+| `orders` | 0.88 | 1 of 20: the ten dearest orders, with their text |
+| `functions` | 1.06 | 66 of 792. Many compute `numeric` to 16 digits or sum exactly, where DuckDB uses floating point |
+| ClickBench's, on 10 million made-up records | 1.5 | 1 of 43: a search for one value of a column that is no key |
+
+Groupings with millions of groups take two to three times DuckDB's time. The journal has [the details](scans-of-text-and-large-groupings.md).

@@ -27,3 +27,19 @@ rejects, or a row that was invalid for naming a field that may now exist.
   good and one's writes would always be refused. So changes of the old layout raise none.
 - A statement that failed on a partition without a majority changes nothing when it is repeated, and would have succeeded at once. A `REVOKE` or `ALTER TABLE`
   that changes nothing therefore raises the epoch too.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Epochs
+
+| statement | returns once |
+|---|---|
+| A change of `retention` | Every partition, and the table's clock, has logged the new epoch |
+| `ADD COLUMN`; a change of `open_column`, `max_ahead`, `allowed_lateness` or `frozen_before`; whatever [takes a right away](../docs/guide/access.md#taking-access-away) on the table or its views; replacing, renaming or dropping one of its materialized views | Every partition has logged the new epoch |
+| Creating a materialized view, or giving one a `retention`, in a table that has a retention | The table's clock has logged it. Until then it may let records expire, and after 6 s the statement ends in `57P03` |
+| `DROP TABLE` | At most one replica of each partition has yet to hear of it |
+| A change of `lateness`, `feed_timeout` or `idle_advance` | The leader of the table's clock goes by it, and at most one of its replicas has yet to hear of it |
+
+Nodes that `recover` has given up are not waited for, once all the group's others have heard.

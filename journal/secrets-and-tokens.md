@@ -31,3 +31,12 @@ Deriving the salted key takes one HMAC, so a node swaps its certificates in the 
 A token is now 32 random bytes, and the user's record keeps its SHA-256. A list of revoked proofs would have kept issuing free of the catalog, but a token with a verifier would still have given the password's key.
 The price is that issuing is a change of the catalog, so a user can have only 1,000. Revoking raises a count in the user's record, which the fence treats like a new password. So it holds on a paused node too.
 A revoked hash stays until the next issue, or a request that ended in `57P03` could not be repeated. A restore brings back no tokens, since some may have been revoked after the backup.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Certificates
+
+With TLS on every link, OpenSSL took 7% of the nodes' CPU time (`perf`, three nodes under `bench grid --meters 2000000
+--speed 5 --queries 60`, one run on a busy 32-core virtual machine). That leaves out the kernel's cost of smaller writes.

@@ -65,3 +65,20 @@ Revisions could make the same comparison and be skipped. But sealed panes follow
 
 An `UPDATE` of many meters reaches the partitions one by one. A result in between has it for some partitions' records only, and counts each record once.
 Revisions of a set with over a million changed groups a round are not made in step. If it is grouped by a column that can change, constant corrections of open records can leave it with few revisions.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Moves between shards
+
+| what differs | what happens |
+|---|---|
+| A final | The combiner's log skips it, so the subscriber's node reads it |
+| Row changes | The subscriber's node reads their windows. So it does if the subscriber's version has later moves than they have, or if some merger no longer holds the window |
+| A revision | The combiner waits for the next |
+| The answers to a read | The reader asks again, and has each leader wait up to 100 ms to answer all shards from one snapshot. After four tries it computes those windows from the records |
+
+A window with too many groups for a node is computed from the records a slice at a time. Leaders answer all its slices from one snapshot (`read/pinned_read`).
+
+The same comparison keeps a window to [one state of its dimensions](../docs/internals/dimensions.md#one-state-in-each-result).

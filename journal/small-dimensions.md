@@ -28,3 +28,15 @@ It then marks all time from the earliest `valid_from` that the dimension's own h
 
 A marked time is read again whole, since a partition cannot know which records a key of an arbitrary expression reaches. Subscribers still get only the rows that changed. Scanning once with both versions, to keep only the records that differ, was not built:
 it would still decode and look up every record. A real gain needs a way back from the changed key to the meters, through the colocated dimension.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Small dimensions
+
+A dimension that is not colocated is a table with one partition. Each node with a replica of a table whose views join it keeps a copy in memory.
+
+1. Before a leader takes a snapshot for views, and twice a second anyway, its node asks the dimension's leader for a newer state.
+2. Each partition logs the digest of that state. The same entry marks the times at which it differs from the last.
+3. Marked panes are stale, and are read again. All others are the same under both states.

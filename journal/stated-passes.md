@@ -35,3 +35,16 @@ A Kafka message that was set aside must be recoverable by a transform and `REFRE
 ## Cost
 
 By default a row in a zone now costs one comparison with the nearest change of the clocks, in place of the bookkeeping for each series. That was not timed.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Rows in order
+
+- A series' rows in that hour are invalid if they have only one pass, a repeated line, or the newest first. So is a time that names another zone than the load's.
+- The hour's end is the later time in a series that skips the hour, if the input goes on beyond it or shows that its times are no ends of intervals.
+- Two hourly rows with one local time are taken in the order that they come. If the two lines are the same, they are invalid, unless other series with different values pass through the hour between them.
+- Another timestamp column is placed only if it always repeats the event time, or is the other bound of the record's interval. The rows so far show a bound if in nine of ten it is as far from the event time as the rows of their series are from each other,
+  or up to a second less if that step is round and at least four times as much. A time of receipt is invalid, since one record may have been delayed by an hour.
+- Rows are held back until their series has left the hour, in a file without a name in `$TMPDIR` or where a node's queries spill. 900,000 series can be in the hour at once.

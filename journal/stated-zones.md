@@ -45,3 +45,16 @@ With a table's zone, the whole `INSERT` runs in it. Applying it only to the stor
 A file's rows show by their order which pass of the hour they are in. Messages do not: which are polled together is chance, and a producer may repeat one. So each message is
 judged alone, and a lone local time in that hour is set aside as `invalid`, with its text.
 That left finals short once a year, so a partition is [now read as a pipe is](bugs/leads-14-kafka-lost-the-autumn-hour.md).
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Local time
+
+Of abbreviations, `--zone` takes only those of UTC, and `WET`, `CET`, `MET` and `EET`. A date without a time, and a value of type `timestamp`, need a zone like any local time.
+A plain view reads local times in the zone of the session that created it. If that was UTC, the default, an `INSERT` takes them as event times only if it states UTC too.
+A load that goes by the table's zone fails with `57P03` if that is changed meanwhile.
+
+A time that names its zone, as in `02:15 Europe/Berlin`, is local time too. `CEST` and `CET` are offsets. A restatement leaves a time of the repeated hour in the open column.
+Outside the event time, the moment at which the clocks went forward may be written by either offset, as the end of an interval.

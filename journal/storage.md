@@ -84,3 +84,60 @@ step dominates: most is waiting for memory, as in the identity probe (51 ns) and
 
 A resend of a few of a busy table's keys ([searches.md](searches.md)). A text key
 takes about three times a number's CPU.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Memory
+
+| part | holds |
+|---|---|
+| Slices | One for each 10 seconds of event time in which a partition gets at least 8,192 records, or 136 in the hour after a slice of 1,024. Bit-packed columns, and on the leader an identity set of their keys |
+| Strays | All other records: a sparse stream, a load of history, a wrong clock |
+| Waiting frames | On the leader, the latest entries as they were logged. Many are unpacked into the slices at once |
+| Deferred entries | On the [heir](../docs/internals/storage.md#followers-copy-their-leader), the log entries that its components do not cover yet |
+
+These share 40% of `--memory`, and less, down to 5%, while the rest of the process needs it. At seven eighths of that the largest trees flush their oldest slices, sparing those that a backlog is filling. From there on
+leaders [slow writes](../docs/internals/replication.md#pacing), and at the limit they hold them back. Two caches, of indexes and of the latest flushes, take up to a thirty-second each, and the
+aids below up to a sixteenth.
+
+A new record is checked against one slice. Its identity set is an array of 4-byte slots, each with a row's number and as much of the key's hash
+as fits. A key has one cache line of 16 slots, which are compared at once. While a slice fills as those before it did, keys are placed by time
+first, so that the rows of one entry share their lines.
+
+A record whose time a component covers is checked against that component's filter, if it has one. If it may be there, a worker looks it up on disk.
+Whole keys are compared, and then whole records. For a few keys, a block is searched as it is encoded, and only the values that are compared get decoded.
+A component that is searched a lot is read once to make an aid. If it is large and the keys are few, that is done in the background. An aid is
+kept until it has gone unused for a minute. While the aids' memory is full of aids in use, a new one must be needed 32 times as much.
+
+| the keys are mostly | aid | effect |
+|---|---|---|
+| New, and the component's keys recur at a steady rate | A bitmap of each key's times, about 0.4 bytes a record | A late reading that fills a gap is not looked up |
+| New otherwise | A Bloom filter, 3 bytes a record | Only about one new record in 5,000 is still looked up |
+| Stored, as in a resend | An excerpt: its records from the time that is sought on, as many as fit | A resend in order of time reads the component once for each excerpt, not for each request |
+
+`lsm_filters_total` and `lsm_excerpts_total` count them, and `lsm_keys_read_total` the records that were looked up without.
+
+### Sizes
+
+For the meter readings of `millrace gen`, with 470,000 meters to a partition:
+
+| where | bytes a record |
+|---|---|
+| In the log | 21 |
+| In a leader's identity set, beside the packed columns | 6 |
+| Flushed | 15.0 |
+| Merged | 4.5 |
+
+Opening a tree with a week of components (1,008) takes 2 ms. Reading one key from each of them takes one thread 19 ms,
+or 116 ms when none is cached. Those components were small; at full size each has a larger index to read.
+
+### Limits
+
+- A resend is dearer if it is not in order of time, or has only a few of a busy table's keys: each record may then cost
+  the reading of a block.
+- A table whose records are not set aside as late, because it has no view, can get components that span days if some
+  clocks are far behind. Scans of a past period then read more than they need.
+- With too little memory for the table's lateness, slices are flushed while records still arrive for them, and followers
+  flush for themselves. One benchmark run that was short of memory throughout took about 1.7 times the CPU.

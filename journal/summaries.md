@@ -81,3 +81,25 @@ Writing the six old components again took 62 ns a record on all three nodes toge
 
 Columns are interleaved in stripes of 384 KiB, so the kernel's read-ahead fetched all of them. `POSIX_FADV_RANDOM` alone had made two of three queries slower. Now a scan also asks for the next page's blocks, in the columns that it has been reading.
 By itself, that took the sum by feeder from 373 MB to 141, and one district from 311 to 99.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Summaries
+
+A merge also writes a **summary** into its component. That has a row for each key, less the time, and each hour of UTC. The row has each column's first and last value, count, minimum, maximum and exact sum.
+No row spans two blocks, so a scan chooses block by block between summary rows and records. [The reference](../docs/reference/scans.md#summaries) says which queries can use them.
+
+| a block is read as records if | because |
+|---|---|
+| A column that the query filters or groups by changes within one of its rows | The row stands for records that the query tells apart |
+| The query's time range, windows or expressions cut one of its hours | Likewise. Expressions such as `date_trunc` keep order, so comparing the hour's two ends settles that |
+| A dimension that the query joins changes within one of its rows' hours | The records join different rows |
+| A tombstone or an erasure hides one of its records | The summary still counts that record |
+| A sum has over 18 digits, is not finite, or does not fit two doubles exactly | It is not stored |
+
+A summary is kept where its rows stand for at least 48 records on average, and it adds at most 6% to their size or one bit to each.
+It is in the component's file, so it is copied, scrubbed, backed up and deleted with that. Every merge makes it anew from the records that survive.
+
+A leader writes the merged components of 0.4.0 and earlier again if a sample shows that they would gain a summary. It starts with the newest, while its node has no other merge due.

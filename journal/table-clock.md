@@ -32,3 +32,21 @@ opinion; and while there is none, doubtful records are left unacknowledged rathe
 arrived together, five seconds old. The median fell behind, and progress that lay in the past was refused for good as being
 ahead. A refusal is now final only if every node's clock agrees with it, and a node believes a step back only once it has
 lasted three seconds.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Progress
+
+A feed's progress is the median event time of its latest second of requests, or of its last five records if that second has fewer. A smaller load is counted with those before it when its feed closes. It stands still while a partition has no majority.
+
+A named feed that sends live records several times a second moves its progress in steps of about 250 ms.
+
+Records that are `future` or `invalid` have no part in the median. Late and expired ones do, so that a few meters with wrong
+clocks cannot speak for a feed that is replaying its past.
+
+Progress moves only when every row of a request has an outcome. A process counts a feed's requests in order. One that has sent nothing for `feed_timeout` is no longer waited for once the feed goes on with another, and finals name the feed for as long as that request stays open.
+
+The watermark moves at most ten times a second, and partitions learn of it a few milliseconds later. A record that
+arrives in between is saved and counted, since no window is final until every partition has logged the watermark.

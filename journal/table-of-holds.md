@@ -45,3 +45,42 @@ Only a longer retention can then open a cut window again, and the table refuses 
 
 The clock knew only the size of the longest view, so a new monthly view held the whole of a month that was already cut ([use-3](bugs/use-3-new-view-is-empty.md)). It is now told where each kind of window begins, and a hold starts at its consumer's first whole window.
 For a roll-up or a publication, only a window that was cut before it came is left out. Leaving out every cut window would free a window's records in one jump, which saves disk, but would change what a longer retention can bring back.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Retention
+
+Records that pass `retention` vanish from queries within about ten seconds, unless something holds them. A component is deleted when all its records have expired, so
+disk use, and `records` in `millrace.tables`, can lag by one bucket. Retention goes on while disks are [full](../docs/internals/replication.md#the-shared-log), and writes resume by themselves once it has made room. Roll-ups go on saving into the reserve.
+
+The last two steps wait only for the changes that came before the step was announced, so constant changes cannot stop them. Whoever sends such a change still reads the window from the kept records. A later change is owed to nobody, since the view no longer shows that window.
+Until an upgrade from 0.5.1 is finalized, the third step is part of the second.
+
+`retention_held_by` in `millrace.tables` names the hold that is the minimum. A new record that is past the retention is `expired` all the same.
+
+| `retention_held_by` | why |
+|---|---|
+| `view monthly` | Records stay until every window that has them is final, and 20 s more for subscribers. A [roll-up](../docs/guide/views.md#roll-ups) keeps one window more than the retention. No view holds records for a window that retention has already cut into |
+| `view load, which waits for feed north` | The watermark has stopped or is far behind, so those windows are still open. Close the feed, or see [feeds](../docs/guide/feeds.md#feeds) |
+| `a view whose finals are behind` | A merger has no majority, or has not reached the watermark. See `finals_behind` in `millrace.shards` |
+| `view daily, which has yet to save its windows` | A roll-up is catching up, or cannot save. Its merger's log says why |
+| `publication alarms` | A published view keeps one window more than the retention, as a roll-up does |
+| `publication alarms, which is behind` | It has yet to send windows or changes. This lasts for at most its [`hold_retention`](../docs/guide/publications.md#when-it-falls-behind) |
+| `a recent change, …` | The change is being restated, or subscribers have their 20 s to get it. In the second case the records are already gone from queries |
+| `an erasure`, or another statement | It is working on those records. If its process dies, the hold lapses after a minute |
+| `the records of its windows, or a view on them` | The table has a roll-up's saved windows, which stay for as long as their records do, or a stacked view needs them |
+| `a leap of the cluster's clock` | It jumped over ten minutes ahead. Retention goes on from the time before, and catches up once the [time is confirmed](../docs/guide/feeds.md#after-an-outage-or-a-leap-of-the-clocks). An outage of that length looks the same |
+| `too few nodes to tell the time` | Under half of the nodes are up, and [their clocks](../docs/guide/feeds.md#feeds) could all be wrong |
+| `the catalog, until it answers` | The table's clock has a new leader, which must first confirm the retention |
+| `a restore or an accepted loss of the catalog, until it is set again` | The backup may be older than the retention, or a longer retention may have been [lost](../docs/guide/recovery.md#what-is-lost). Run `ALTER TABLE` or `ALTER MATERIALIZED VIEW` with `SET (retention = ...)`, even if it is the same |
+| `an upgrade, until its views are restated` | The new release computes one of the table's views differently |
+| `a view whose windows were lately made shorter` | An earlier release replaced the view. This lasts for one of its former windows, and at most an hour |
+| `a view that 0.2.0 or earlier dropped, until it is changed` | Those releases kept records for such a view, and the table goes on keeping as many. Any other `retention` ends it. A restore lengthens the retention instead |
+
+`retained_from` there is the cutoff. It lies just past the newest record that has gone, and is NULL if none has. Views show no window that starts before it, unless they had saved it.
+If the records stop within a stacked view's window, it goes on to that window's end once that is past the source's retention too.
+
+A change of `retention` waits for the table's clock, so nothing is taken by the old one after `ALTER` has returned. With a longer one, the table at once takes older records again, back to `retained_from`.
+An earlier record stays `expired`, since it could be a resend of one that has gone. So does a record of a saved or published window that has been cut into. To load older history than that, use a new table.

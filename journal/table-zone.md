@@ -58,3 +58,11 @@ It is known by its exact text, since drivers and the manual write `SET TimeZone 
 Until the upgrade is finalized, PgBouncer sends nothing for a client that connects with `UTC`, which so gets the table's zone, as in 0.5.0. No node can see that.
 
 In 0.6 the doubt ends at `--finalize`: see [pooler-1](bugs/pooler-1-pooled-utc-before-finalizing.md) and [pooler-2](bugs/pooler-2-a-pooler-outlives-the-stop.md).
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Zones in an INSERT
+
+`INSERT`, `seal` and `restate` refuse any local time that comes twice or is skipped, also under a cast or `AT TIME ZONE`. In a session with a zone, one that is only compared is read as in PostgreSQL.

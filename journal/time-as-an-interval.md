@@ -44,3 +44,17 @@ The simulation's feeds send records from the future, and a wrong clock may come 
 
 If under half of the nodes are up and none remembers the time, all their clocks may be the wrong minority. Nothing tells that from right clocks, so writes wait.
 If most nodes and a sender share one wrong clock, nothing in the cluster knows better. An idle table's retention stays behind by the length of a long outage until it gets a current record.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### The cluster's clock
+
+The **cluster's clock** is the lower median of the nodes' wall clocks. In a cluster of over 32, one node reads them all for the smaller tables, every 10 s at 1,000 nodes. If so many are down that the others
+could be the wrong ones, the time that they remember decides. If they remember none and disagree, a record that only the earliest clock would call `future` stays
+unacknowledged until more are up. After a restart of all nodes, writes and retention wait until half of them are up. A restarted node saves no record until it has heard the table's clock.
+
+Each table also has a **confirmed time**, by which `idle_advance`, `progress=now`, retention and erasures go. It is the cluster's clock, unless that is over ten minutes ahead of what the steady clock has counted.
+Then it runs on from the old time, and rises only with the median of a request's saved records, or by [`confirm_time`](../docs/guide/feeds.md#after-an-outage-or-a-leap-of-the-clocks).
+The table's clock logs it with each move of the watermark, and otherwise once a minute, or every 200 s at rest. A new leader goes on from there, so an outage looks like a leap.

@@ -52,3 +52,27 @@ Three kinds of late final were known issues, and are now limits. Each has work t
 - A new view's first final depends on every stored record of its window, by an expression that was not known before (K36, K38).
 - A final's rows cannot be sent before the watermark passes, and there may be any number (K37).
 - One step of the watermark can close any number of windows (K35).
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Overload
+
+Each node measures every pane set's processor time for a record, and for a second of event time. Times the table's pace, that is what the set **needs**.
+If the sets that are behind need about all that they get, the node asks the mergers to drop revisions (`src/window/overload`). Those that are made of slices alone need no scan, and go on every 15 s.
+A slice counts as behind only once its scan has taken longer than the slice lasted, and the watermark is within 5 s of it.
+If their need exceeds all the node's processors even once the feeds have caught up, it has the dearest suspended after 3 s. Otherwise, or if it has gained a partition in the last minute, it waits for 30 s. The shortage may pass, or the node may hand over some partitions.
+
+A suspension is a lease of 5 s, which that node renews until the set fits again. The first shard's merger lets one node at a time choose sets. A suspended set keeps its panes, and is not pulled. Its subscribers wait, and do not read the table in its stead.
+
+A leader that falls behind gets less to do: no tail is read while slices lag, and no delta but those of seals and one round for stragglers at a time. A round that takes 3 s is followed by empty pulls, which only find out whether a partition is missing.
+
+### Slow views
+
+A view whose expressions are slow is set apart, so that it delays no other. Its pane set gets rounds and scans of its own, or the view is assembled alone, until its merger changes.
+
+- A set is slow if its expressions take over about 60 µs for each record. Once such sets are most of a scan that has taken 0.75 s, the threshold is 2 µs, or 0.5 µs if a view's owner is not an administrator.
+- A view is slow if its results take over about 4 ms a window and 8 µs a group. Once such views take a third of a processor, the threshold is a thirty-second of that.
+
+That work comes after other views' finals and before queries, unless many such jobs have each run for over a second. `DROP` stops it.

@@ -49,3 +49,17 @@ This test has the least margin: 232 to 273 in 60 runs. It does not count the pro
 
 Stopping nodes for 0.2 to 0.8 s while the tests ran made a reader record a loss that had not happened, in 6 runs of 80. Behind a damaged batch, librdkafka 2.0.2 fetched from offset 3546085752558985773,
 which is text from a message, and reported the refusal after the partition had been stopped. A reader that is stopped by damage now asks the broker before it believes that. It then passed 110 runs of 110.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### HTTP uploads
+
+A client may close its sending side and wait for the reply. But within a second after the node has paused, such a request is taken to have been given up,
+and is refused with 503, or 429 in the middle of an upload. The SQL port does the same. `progress=now` then counts from before the pause.
+
+After an early reply, a node discards the rest of a body of stated length for as long as it keeps coming, and any other for 30 s, so that its sender can still read the reply. If an unacknowledged row was read with the help of others, as under `in_order`, every row is listed.
+
+Uploads share a tenth of the node's memory, in smaller pieces the more there are. Each can always have one batch unanswered, and up to eight while that tenth has room. One with a record longer than its piece, or with a compression window,
+waits for room in another sixteenth, and gets 429 after 30 seconds. `tests/limits/test_memory.py` holds a node to its `--memory` under such loads.

@@ -55,3 +55,33 @@ A month of 30M meters would take hours that way. Splitting the rows by group on 
   It also showed that a window which was revised, and then lost all its records, never took those revisions back. That held for any view.
 - A change that comes while a window is open alters no final, so savers ignored it. A stacked view's saver reads its source as of a restatement, which may lack that change.
 - The owner of a view was taken to have the right to read it. That right comes from the table, so now it comes from the source too.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Stacked views
+
+A view on a view belongs to the same table, and goes by its clock and its restatements. It has no panes on the mergers, so whoever reads, follows or saves it **recomputes** it.
+Where another recomputation pulls panes from the leaders, it reads its source's windows and aggregates their rows into panes (`read/source_rows`). Slices by group, tops and spooling work as for any view. If two slices of a window have had different source rows, those are read once more and kept on disk for all slices.
+
+| question | answer |
+|---|---|
+| How does a first final get a record that was late only for the source? | The source is read with the pending changes, once every partition has logged the seal |
+| Which changes does a saved window have? | Its saver follows the saver of the roll-up under it, and goes by that one's restatement. So any later change inside the window outdates it, even one that came while it was open |
+| Which groups does a change touch? | The view's keys are traced down to the table's columns, and the leaders evaluate them on the changed records. Those groups are read from the source again |
+| What keeps the source's windows? | Its saver tells the clock of its saved windows which may expire. It leaves out those in a window above that is unsaved, or that still has records |
+| What does an erasure do? | It blanks the key's rows in each roll-up by the key. Every total above is then outdated wherever its source has windows, and is computed again from those |
+| What if the source would expire first? | Its windows wait while an erasure is under way, and until the totals have saved it (`partition/clock/erasure_marks.h`). If the call has failed, the source's saver has it restated |
+| Which windows can be computed? | Those that start at or after `input_cutoff()`, which follows the cutoffs down the stack |
+| Why is a long window's final quick? | A subscriber's node and the saver keep a **subtotal** of each thirty-second of the open window. One is used only if a survey finds no later change in its time |
+
+### Roll-ups and stacked views
+
+Replaced rows of a saved window keep their room on disk. Once they take as much as the window does, its changes are saved in batches, up to an hour apart.
+A window whose rows do not fit one node's memory is computed and saved in parts, with a scan of its records for each.
+
+A window costs its source's rows, and is computed by the node that reads, follows or saves it. A node that follows or saves the view adds up the source's windows as they close, so a final has only the last thirty-second left to read.
+It does that for up to about 30,000 groups for each GiB of `--memory`. For a view that is grouped by the table's key, it does so only while those windows have their records.
+Otherwise, and in a query, all of a window's rows are read at once, at several million a second for each core, so such a final can miss its 5 s. A condition on the keys limits that to their rows.
+Groups that do not fit the node's memory are computed in parts, and each part reads those rows again. Four million groups in 700 MiB take about 24 readings.

@@ -43,3 +43,19 @@ answers them quickly. One that gives 3,000 reads a second would add over a secon
 falls back on the log when there is not, which gives `log`'s saving just when it matters.
 
 Not tried: copying flushes to the heir alone. The other follower wins an election whenever its log is longer, and would then have `merged`'s takeover.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Followers copy their leader
+
+On becoming leader it has a worker decode the entries that are left: about the table's lateness plus 20 seconds. Only the **heir** holds those in
+memory. That is the first follower, in the order of the partition's replicas, that can be reached, and so the one that stands for election first. A leader's
+followers take turns at it, from one partition to the next. The other follower reads the entries back from its log if it has to lead or flush, and so does an heir
+that was short of memory: it holds no more once three quarters of the share above are used, and frees them before anything is flushed for room.
+`lsm_entries_reread_total` counts them. If they do not fit, as when the old leader had more memory, the new one flushes as it decodes them, and
+leads that much later.
+
+A follower whose log needs the room asks its leader to flush, and waits for as long as the leader is at work on that. It flushes for itself if it has no leader,
+if its copies fail, or if the leader is still filling the slices in question. It goes back to copying later. `lsm_follower_flushes_total` counts those flushes.

@@ -4,6 +4,10 @@
 
 1. On 80 machines of two cores, which phase of a final takes the time, and which machines are last? One host cannot say, since its nodes share their processors.
 2. What does the same table show at 12M records a second under 1,200 varied views, before and after leaders stop keeping open panes? That load alone needs more than one host's cores.
+3. Does that load hold once mergers no longer move with their partitions? Which messages make up its 1.8 GB a second, and what does a lost machine cost while the cluster is still on time?
+4. With small seals, sets placed by size and shared pages, is every final within 5 s for ten minutes, also when a machine is lost? How long does the loss of a zone last, and are the answers right after it?
+5. Do the earlier relief of slow leaders and the later suspension hold on machines? What do the heirs of a lost zone spend their time on, and does the checker's unexplained finding come again?
+6. On the release's code: does that load hold for ten minutes with both faults? Do 6,000 views hold at 3M records a second? Does the utility's own load lose anything when a zone loses its power, which one host cannot show?
 
 ## Method
 
@@ -82,20 +86,89 @@ A leader counts as done when it has answered the last shard to ask, so its time 
 **It does not hold for ten minutes.** The run with 16 shards went on. After its hour closed at 200 s, finals were 20 s late. From 240 s subscribers' nodes computed windows from the table, at over 20 scans for each record saved.
 Views were suspended at 280 s, and finals were 70 s late. We did not trace why those nodes did not get the windows from the mergers. A machine lost its power at 289 s, and writes then waited 11 s.
 
+The cause turned out to be [mergers that moved with their partitions](mergers-stay.md), and [combiners that dropped finals](late-finals-stay-on-the-mergers.md) while they waited for one.
+
+## With small seals, sets placed by size and shared pages (f20c4a1e)
+
+This is one run with default options, and so 32 shards. **Its subscribers asked for gzip,** which those of the earlier runs could not. Without it the largest view alone is 185 MB a second through one machine.
+The table is of its seconds 75 to 295, in which an hour closed. One node's samples were lost, and a neighbour's stand in for them in the shares of time.
+
+| `mixed --hot-keys`: 12M a second, 1,200 views | before, with 16 shards | now |
+|---|---|---|
+| A final at the subscriber's node, typically | 6.4 s | 0.75 s. The limit is 0.14 |
+| The latest final of each 5 s at any client, from the window's end plus the lateness | Over 15 s | 2.3 to 6.5 s |
+| Cores in use, of 160 | 55 | 55: slices 15, event loops 18, revisions and stragglers 9, finals 5 |
+| Records scanned for each one saved | 1.0 | 1.0 |
+| **Phase: half, 90% and the last machine, s** | | |
+| Leaders have answered the seal | 2.4, 2.8, 3.4 | 0.27, 0.35, 0.66 |
+| Mergers have every answer | 3.2, 3.7, 4.9 | 0.46, 0.48, 0.55 |
+| Mergers have published | 3.5, 3.8, 5.5 | 0.62, 0.71, 0.86 |
+| Subscribers' nodes have the finals | 6.0, 6.4, 7.3 | 0.75, 0.84, 1.08 |
+| They have made the last of their JSON | 6.1, 6.4, 8.8 | 0.75, 0.88, 2.11 |
+| Leaders: computing, kernel and network, disk, idle, stolen | 28%, 28%, 1%, 38%, 6% | 21%, 26%, 1%, 49%, 4% |
+| The last ones | Three machines, nearly always | No machine at more than 7 of 53 seals. The last JSON is the largest view's |
+| MB a second between nodes | 1,770 | 1,590: the log 517, components 438, cells 355, results 120, mergers' copies 90, snapshots 53 |
+
+The clients' figure includes the watermark's own lag, which was 1.2 s at the median. The rest of that run:
+
+| when | what happened |
+|---|---|
+| 35 to 75 s | Finals were up to 14.6 s late, while sets widened and records were scanned up to 4.6 times |
+| 297 s, a merger is cut off | Writes waited 2.4 s. The latest finals took 4 to 7.7 s for the next 90 s, and under 5 s from then on |
+| 472 s, a zone is cut off, with 23 of the 32 mergers | Writes waited 11 s, and finals were 33 s late. Views were suspended, and some had not caught up when the run was ended |
+| 540 s | A node crashed on [spooling an event](bugs/delivery-3-spooled-event-stops-a-node.md), which left eight groups without a majority. We restarted it after five minutes. Then one load machine's `bench` crashed |
+
+Five load machines checked a tenth of their views, in 529 windows. Every finding was of a window from the zone's loss on. Each kept its first ten, and all but one of those said that no final had come.
+**We gave the machines back before reading that one, so it may have been a wrong answer.** That benchmark [wrote to freed memory](bugs/machines-2-client-crash.md), through counters that we had added to find the bytes by message, and that may be [its cause](bugs/machines-1-lost-finding.md).
+
+## A run that collapsed from the start (a6a0a880)
+
+The same load, on other machines and with 50 minutes' more changes, was 17 s late after 70 s and 50 s late after 110 s, with no fault. We ended it at 160 s, unchecked.
+These machines had 10% of their time stolen, and one merger 45%. That one also led two partitions, and took up to 7 s for each slice of 4.2 s. Every slice waited for it, while the machines were 40% idle.
+It was relieved only after a minute, since its partitions had just moved. By then views had been suspended, and resuming them took 100M scans a second. We first blamed the widening of sets, but the run before had more of that.
+
+A leader is now relieved 20 s after its first move, and [suspensions wait for that](small-seals.md). In the first run that had them, the same counters crashed a load machine after 5 s, and its feeds held the watermark.
+
+## Two runs before the release
+
+Both had the same load and default options. The first was of ee75bf83. The second had [the changes that it led to](after-a-zone-is-lost.md), and was of f894d658 with a44fa959. Their machines and seeds differed, so they do not compare closely.
+
+| `mixed --hot-keys`: 12M a second, 1,200 views | first, 330 s | second, 600 s |
+|---|---|---|
+| **Before the zone's loss** | 182 s | 416 s, with a leader cut off at 266 s |
+| Mergers have published: half, 90% and the last, s | 0.57, 0.69, 0.86 | 0.74, 0.91, 1.09 |
+| Subscribers' nodes have the finals, likewise | 0.72, 0.94, 1.28 | 0.92, 1.04, 1.35 |
+| The last JSON of an edge, from the watermark: median and worst | 1.6 s and 3.4 s | 2.2 s and 4.0 s |
+| The latest final at a client, from the window's end plus the lateness | 5.1 s | 5.8 s |
+| Machines: computing, kernel and network, idle, stolen | 21%, 25%, 46%, 8% | 24%, 24%, 42%, 9% |
+| **After it** | | |
+| Writes waited | 5.3 s | 6.4 s |
+| The latest finals at one client, after 30 s and at worst | 18 s and 46 s | 9 s and 39 s |
+| The latest final at any | 49 s | 208 s |
+| Records scanned a second, for 12M saved | 89 to 195M | 66 to 237M |
+| Views suspended | None | None |
+| **The whole run** | | |
+| Gaps between revisions, p99 | 66 to 95 s | 24 to 27 s |
+| Windows checked, and wrong | 1,262 and 0 | 1,047 and 0 |
+
+We gave the machines back before two of the second run's ten load machines had finished their check. One of those two alone compares the table's totals and reports CPU. The machine that was cut off in that run was no merger.
+
+So neither run collapsed from the start. The changes for a lost zone halved most finals' delay in its first minute, and did not end it, and a few views did far worse. The survivors were 40 to 50% idle, while some were 80% busy, and every slice waited for those.
+Reads of history went on for the rest of the run, and shards disagreed about once in two seconds, which is [a circle of its own](bugs/shards-1-disagreement-feeds-itself.md).
+
+One more cluster answered the rest of the sixth question, on 0a93392e, and [the guide](../docs/guide/scale.md) has its figures. The utility's load lost nothing with a zone's power.
+Under 6,000 views at 3M records a second, the nodes took about 60 of the 160 cores and saved 42k records a CPU-second. Finals were late all the same, and we did not trace why. So we did not try those views at 12M, nor 1,000 nodes.
+
 ## What stands in the way
 
-Finals are about 45 times the limit. The tail is more work on a few machines, and everyone else waits for it.
-
-1. **The busiest machines have several roles.** A leader of a hot key, a merger and a gatherer can be one node, and placement weighs only the bytes that a node leads.
-2. **A seal is one round at a time, and waits for its slowest leader and then its slowest shard.** The median leader's step takes 0.2 s, and the last answer comes 4.9 s after the watermark.
-3. **A subscriber's node that misses finals computes them from the table,** which takes processors from the shard that is late.
-4. **The network takes as much processor time as computing.** Nodes send 1.8 GB a second, of which records are 0.6 and cells 0.65.
-5. **Some finals have millions of rows** ([figures](delivery-of-large-results.md)), and one hour of distinct meters [outgrows a merger](packed-panes.md).
-6. **Leaders spread only after 10 to 25 s,** which spends the lead that slices have on the watermark.
+1. **Every slice waits for the slowest leader,** and a hot partition cannot be split.
+2. **After the loss of a zone,** subscribers that reconnect and shards that disagree have windows computed from the table, on a third fewer machines.
+3. **The largest finals take their subscribers' node 2 to 3 s,** so they have little room for any other delay.
+4. **The network takes as much processor time as computing.** Followers fetch every flushed and merged component, which is 36 bytes a record beside the log's 43.
 
 ## The realistic load on one host
 
-These are the medians of [three alternating runs of `hub`](../docs/internals/benchmark.md#the-realistic-load), in ns of processor time for a record. The estimated floor of the whole is 1,650.
+These are the medians of three runs of `hub` that alternated with 0.5.1, in ns of processor time for a record. The estimated floor of the whole is 1,650.
 
 | class of work | 0.5.1 | acdce1a9 |
 |---|--:|--:|
@@ -108,3 +181,8 @@ These are the medians of [three alternating runs of `hub`](../docs/internals/ben
 
 Revisions are nearly all of the gain. The two runs with slow acknowledgements (521 and 660 ms at p99) spent 400 ns on finding corrected records and less on flushes and merges, and the quick one spent 159 ns.
 So their history was probably merged before the load, which makes that search dearer. We did not confirm it.
+
+Three more runs, of 031d6a04, saved 341k records a CPU-second, or 2,930 ns each: event loops 1,167, the analyst 643, views 689, flushes, merges and the log 317, and finding corrected records 122.
+The aim is 2,700. The loops are two fifths of it. What the benchmark calls the analyst is [mostly the mergers' reads and comparisons](sums-of-stretches.md). Part of the gain came from [pacing restatements](restating-and-reading-less.md), so changed rows come 3 s later than in 0.5.1.
+
+[The last three runs](../docs/internals/benchmark.md#results), of 90102091, saved 347k, so the 6 to 8% that the profile promised for [the sums of stretches](sums-of-stretches.md) and the loops did not show clearly. The ratio of 2.9 rests as much on 0.5.1, which gave 118k in this sitting and 140k in the one before.

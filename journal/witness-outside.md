@@ -56,3 +56,19 @@ A machine that shuts down loses its witness anyway, so there a failed handover c
 ## Cost
 
 65 bytes in each envelope, and a copy of the notes to shared memory each second.
+
+## Thresholds and exceptions, as built for 0.6
+
+These details were moved here from the manual. The source has the current values.
+
+### Orderly reboots
+
+A node that gets `SIGUSR1` and then `SIGTERM` moves its witness to exactly one peer. The Debian
+package's unit sends both when the machine shuts down. The peer hands the witness back once, to the node's next process, which then keeps its lineage.
+If that peer is down or has rebooted, the start counts as a reboot without a witness. Any other stop leaves the witness where it is.
+
+### Rolled-back machines
+
+A virtual machine that is rolled back with its memory takes its witness along. So each node remembers its peers' last writes, starts and uptimes, and tells them
+with every message. A node that is behind any of those, or whose clock has lost over a second, draws a new lineage without restarting. So does one whose hypervisor
+reports the rollback through `/dev/vmclock0`, if the node may read that. `log_rollbacks_suspected_total` counts both. A machine that was only suspended can look the same, and costs as much as a reboot.

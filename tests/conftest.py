@@ -1,3 +1,4 @@
+import re
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, nullcontext
 from pathlib import Path
@@ -14,6 +15,12 @@ from harness.stalls import stalling
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--stalls", metavar="SEED", help="stop the tests' nodes now and then")
     parser.addoption("--longest-stall", metavar="SECONDS", type=float, default=1.5)
+
+
+def pytest_make_parametrize_id(val: object) -> str | None:
+    """Leaves times out of tests' names, since workers read the clock apart and must agree on them."""
+    timeless, times = re.subn(r"\d{4}-\d\d-\d\dT\d\d:\d\d", "TIME", val) if isinstance(val, str) else ("", 0)
+    return timeless.encode("unicode_escape").decode() if times else None
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:

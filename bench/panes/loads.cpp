@@ -49,13 +49,14 @@ Load readings(std::string_view kind, const Size& size) {
 }
 
 // One of 80 leaders of 200M meters, under twice the views of `mixed`. It sees about five records of a feeder
-// in 5 s, so aggregating shrinks little.
-Load fleet(const Size& size) {
+// in 5 s, so aggregating shrinks little. It may also lead a meter that sends so many readings a second.
+Load fleet(int64_t hot_readings, const Size& size) {
   constexpr int64_t kLeaders = 80;
   constexpr int64_t kPeriod = grid::kReportPeriod / kSecond;
   const int64_t start = micros(kStart);
   const grid::Workload workload({.seed = size.seed,
                                  .meters = 200'000'000,
+                                 .hot_keys = true,
                                  .begin = start - 2 * kPeriod * kSecond,
                                  .end = start + size.seconds * kSecond});
   const int64_t each_second = workload.fleet().meters() / kPeriod;
@@ -68,6 +69,8 @@ Load fleet(const Size& size) {
       if (at >= 0 && at / kSecond < size.seconds) sent[at / kSecond].push_back({id});
     }
   }
+  for (int64_t i = 0; i < hot_readings * size.seconds; ++i)
+    sent[i / hot_readings].push_back({{0, start + i * kSecond / hot_readings}});
   Load load{.schema = reading_schema(), .shards = 8};
   for (const grid::Query& query : grid::mixed_queries(2 * size.views, workload))
     load.views.push_back(grid::select_sql(query, "t", {}));
@@ -253,7 +256,8 @@ const std::map<std::string, std::function<Load(Size)>, std::less<>> kLoads = {
     {"grid", std::bind_front(readings, "grid")},
     {"mixed", std::bind_front(readings, "mixed")},
     {"hard", std::bind_front(readings, "hard")},
-    {"fleet", fleet},
+    {"fleet", std::bind_front(fleet, 0)},
+    {"fleet-hot", std::bind_front(fleet, 250'000)},
     {"text", std::bind_front(drawn, requests())},
     {"many-values", std::bind_front(drawn, trades())},
     {"computed", std::bind_front(drawn, computed())},

@@ -1,5 +1,6 @@
-// Times what a leader does for views, from decoded records to packed panes, on one thread. Each round has the
-// base of a slice, a second after it has ended, and the delta of the earlier slices' stragglers.
+// Times what a leader does for views, from decoded records to packed panes, on one thread. It scans each
+// slice a second after that has ended. Every 10 s it scans the stragglers of the earlier slices, and 4 s
+// later those that the seal still lacks.
 //
 //   pane_bench [rate=250000] [seconds=30] [views=600] [seed=1] [scan=5] [repeats=1] [only=1|2] [top=0]
 //              [LOAD...]
@@ -115,24 +116,36 @@ void run(std::string_view name, const Size& size) {
   const Stopwatch stopwatch;
   Totals bases;
   Totals deltas;
+  Totals seals;
   const std::span arrivals = load.arrivals;
   const int slice = std::min(size.seconds_per_scan, load.seconds_per_scan_max);
   for (int repeat = 0; repeat < size.repeats; ++repeat) {
     for (int second = 0; second + slice < std::ssize(arrivals); second += slice) {
-      if (second == slice && repeat == 0) bases = deltas = {};
+      if (second == slice && repeat == 0) bases = deltas = seals = {};
       const TimeRange time{kStart + second * 1s, kStart + (second + slice) * 1s};
       const TimeRange held{kStart - 1h, time.begin};
-      if (size.only != 1)
-        scan(sets, held, records_within(held, arrivals.subspan(second + 1, slice)), load.shards, deltas);
+      const int round = kLivePaneMax / 1s;
+      if (size.only != 1 && second >= round && second % round == 0) {
+        std::vector<Batch> stragglers;
+        for (int from = second - round; from < second; from += slice) {
+          const TimeRange read{held.begin, kStart + from * 1s};
+          stragglers.push_back(records_within(read, arrivals.subspan(from + 1, slice)));
+        }
+        scan(sets, held, records_within(held, stragglers), load.shards, deltas);
+        const TimeRange sealed{time.begin - 40s, time.begin - 30s};
+        scan(sets, sealed, records_within(sealed, arrivals.subspan(second - 3, 4)), load.shards, seals);
+      }
       if (size.only != 2)
         scan(sets, time, records_within(time, arrivals.first(second + slice + 1)), load.shards, bases);
     }
   }
-  const Duration time = bases.scanning + bases.packing + deltas.scanning + deltas.packing;
+  const Duration time =
+      bases.scanning + bases.packing + deltas.scanning + deltas.packing + seals.scanning + seals.packing;
   fmt::print("{:13}{:9.1f} ns a record; {} sets\n", name,
              1e3 * time.count() / (bases.records + deltas.records), sets.size());
   print("base", bases);
   print("delta", deltas);
+  print("seal", seals);
   std::ranges::sort(sets, std::greater(), &Set::time);
   for (const Set& set : sets | std::views::take(size.top)) {
     fmt::print("  {:7.1f} ms {:6} kB, {} classes, {} states: {}\n", set.time / 1.0ms, set.bytes / 1000,
@@ -146,6 +159,7 @@ void run(std::string_view name, const Size& size) {
 
 int main(int count, char** arguments) try {
   using namespace millrace::bench;
+  millrace::activate_layout(millrace::newest_layout());
   Size size;
   std::vector<std::string> names;
   for (const std::string word : std::span(arguments, count).subspan(1)) {

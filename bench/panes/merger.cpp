@@ -32,6 +32,7 @@ constexpr Duration kLateness = 30s;
 // The views of a set that have one kind of window.
 struct Track {
   std::vector<SharedBinding> views;
+  Rows states;
   std::optional<Slider> slider;
   Assembler finals;
   Assembler revisions;
@@ -39,11 +40,12 @@ struct Track {
 
 class Stopwatch {
  public:
-  explicit Stopwatch(double& nanoseconds) : nanoseconds_(nanoseconds) {}
-  ~Stopwatch() { nanoseconds_ += 1e3 * static_cast<double>((thread_cpu_time() - began_).count()); }
+  explicit Stopwatch(double& total, double per_microsecond = 1e3) : total_(total), scale_(per_microsecond) {}
+  ~Stopwatch() { total_ += scale_ * static_cast<double>((thread_cpu_time() - began_).count()); }
 
  private:
-  double& nanoseconds_;
+  double& total_;
+  double scale_;
   Duration began_ = thread_cpu_time();
 };
 
@@ -60,15 +62,19 @@ class Merged {
     for (Track& track : std::views::values(tracks_)) {
       std::set<uint32_t> states;
       for (const SharedBinding& view : track.views) states.insert(view->states.begin(), view->states.end());
-      track.slider.emplace(set(), Rows(states.begin(), states.end()));
+      track.states.assign(states.begin(), states.end());
+      track.slider.emplace(set(), track.states);
     }
   }
 
   const PaneSet& set() const { return *planned_.set; }
   const std::string& first_sql() const { return planned_.first_sql; }
-  std::shared_ptr<Filler> new_filler() const {
-    return std::make_shared<Filler>(compiled_, TimeRange(),
-                                    cuts_for(set(), {}, {{kStart - 20min, kStart + 3h}}));
+  std::shared_ptr<Filler> new_filler(Timestamp now) const {
+    const TimeRange slice{now - kSecondsPerPull * 1s, now};
+    const auto cuts = [slice, of_slice = cuts_for(set(), slice),
+                       of_rest = cuts_for(set(), {.end = slice.begin}, {{kStart - 20min, kStart + 3h}})](
+                          Timestamp time) { return time < slice.begin ? of_rest(time) : of_slice(time); };
+    return std::make_shared<Filler>(compiled_, TimeRange{.end = now}, cuts);
   }
 
   std::string kind() const {
@@ -79,7 +85,7 @@ class Merged {
     return std::ranges::any_of(set().def.keys, is_fine) ? "fine" : "coarse";
   }
 
-  void take(std::vector<PackedPane> parts, Timestamp now) {
+  [[gnu::noinline]] void take(std::vector<PackedPane> parts, Timestamp now) {
     const Timestamp before = panes_.holding().sealed.end;
     const Timestamp seal = std::max(before, sealable(set(), now - kLateness));
     std::erase_if(parts, [&](const PackedPane& part) { return part.range.begin < before; });
@@ -87,12 +93,22 @@ class Merged {
       figures["cells in"] += part.cell_count;
       figures["bytes in"] += part.cells.size();
     }
+    const auto is_of_slice = [now](const PackedPane& part) {
+      return part.range.end > now - kSecondsPerPull * 1s;
+    };
+    const auto stragglers = std::ranges::partition(parts, is_of_slice);
+    std::vector deltas(stragglers.begin(), stragglers.end());
+    parts.erase(stragglers.begin(), stragglers.end());
     {
       const Stopwatch watch(figures["ns merging"]);
-      panes_.apply({.kind = Edit::Kind::kOpen, .sealed = {kStart, before}, .added = std::move(parts)}, 0,
-                   true);
+      panes_.apply({.kind = Edit::Kind::kSlice,
+                    .sealed = {kStart, before},
+                    .dropped = {now - kSecondsPerPull * 1s, kEndOfTime},
+                    .added = std::move(parts),
+                    .open = open_through(before, now - kSecondsPerPull * 1s)},
+                   0, true);
     }
-    if (seal > before) seal_through(seal);
+    seal_through(seal, std::move(deltas), now);
     for (Track& track : std::views::values(tracks_)) publish(track, before, now);
   }
 
@@ -117,20 +133,45 @@ class Merged {
       figures["MB assemblers"] += (track.finals.memory_bytes() + track.revisions.memory_bytes()) / 1e6;
     }
     figures["MB"] = panes.memory_bytes / 1e6 + figures["MB sums"] + figures["MB assemblers"];
-    for (const PackedPane& pane : holding.copy_without({}).panes)
+    for (const PackedPane& pane : holding.copy_without({}, true).panes)
       figures["MB on a follower"] += pane.memory_bytes() / 1e6;
     for (const PackedPane& pane : panes.packed(panes.within(holding.sealed)))
       figures["cells held"] += pane.cell_count;
     figures["sets"] = 1;
   }
 
+  // What a follower does before its first finals, once it is the merger.
+  void take_over() {
+    const PaneSnapshot& holding = panes_.holding();
+    PaneCopy copy = holding.copy_without({}, true);
+    MergedPanes panes(planned_.set, PaneId{1} << 40);
+    {
+      const Stopwatch watch(figures["ms restoring"], 1e-3);
+      panes.apply({.kind = Edit::Kind::kStart, .sealed = copy.state.range, .added = std::move(copy.panes)}, 0,
+                  true);
+    }
+    const Stopwatch watch(figures["ms first sliding"], 1e-3);
+    for (const Track& track : std::views::values(tracks_)) {
+      Slider(set(), track.states)
+          .move_to(*panes.holding().panes, track.views[0]->view->windows.last_ending_by(holding.sealed.end));
+    }
+  }
+
   Figures figures;
 
  private:
-  void seal_through(Timestamp seal) {
+  static OpenStatus open_through(Timestamp seal, Timestamp end) {
+    return {.current = {{seal, std::max(seal, end)}}};
+  }
+
+  [[gnu::noinline]] void seal_through(Timestamp seal, std::vector<PackedPane> deltas, Timestamp now) {
     const Stopwatch watch(figures["ns sealing"]);
-    panes_.apply({.kind = Edit::Kind::kSeal, .sealed = {kStart, seal}}, 0, true);
-    PaneCopy copy = panes_.holding().copy_without(copied_);
+    panes_.apply({.kind = seal > panes_.holding().sealed.end ? Edit::Kind::kSeal : Edit::Kind::kUpdate,
+                  .sealed = {kStart, seal},
+                  .open = open_through(seal, now),
+                  .deltas = std::move(deltas)},
+                 0, true);
+    PaneCopy copy = panes_.holding().copy_without(copied_, true);
     figures["bytes copied"] += copy.bytes();
     copied_ = std::move(copy.ids);
   }
@@ -165,7 +206,7 @@ class Merged {
            (is_final ? track.finals : track.revisions).assemble(panes, slider, window, status, track.views)) {
         figures["rows"] += result->rows.rows;
         figures["rows of " + kind] += result->rows.rows;
-        versions.push_back(encoded(std::move(*result), {}, SIZE_MAX));
+        versions.push_back(encoded(std::move(*result), {}));
       }
     }
     for (size_t i = 0; i < versions.size(); ++i) {
@@ -220,7 +261,7 @@ class Part {
     arrivals_.erase(second / kSecondsPerPull - 1);
     records += batch.rows;
     std::vector<std::shared_ptr<Filler>> fillers;
-    for (const Merged& set : sets) fillers.push_back(set.new_filler());
+    for (const Merged& set : sets) fillers.push_back(set.new_filler(kStart + second * 1s));
     {
       const auto [first, last] = std::ranges::minmax(batch.columns[kEventTime].as<int64_t>());
       Scan scan(fillers, {}, kEventTime, true, kScanBytesMax);
@@ -245,7 +286,9 @@ class Part {
     for (int64_t i = 0; i < std::ssize(some); ++i) {
       const grid::ReadingId id{some[i], micros(kStart) + second * kSecond + i * kSecond / std::ssize(some)};
       const auto clock = workload_->fleet().clock(id.meter);
-      const int64_t after = workload_->sendings(id).first - micros(kStart);
+      // A reading from a fast clock waits for its slice.
+      const int64_t after =
+          std::max(workload_->sendings(id).first, workload_->record(id)[grid::kTs]) - micros(kStart);
       if ((clock == kRight || clock == kMinutesAhead) && after >= 0)
         arrivals_[after / kSecond / kSecondsPerPull].push_back({id});
     }
@@ -261,6 +304,7 @@ void report(std::list<Merged>& sets, double records, int64_t top) {
   std::map<std::string, Figures> kinds;
   for (Merged& set : sets) {
     set.weigh();
+    set.take_over();
     for (const auto& [name, figure] : set.figures) {
       for (const std::string& kind : {std::string("all"), set.kind()}) kinds[kind][name] += figure;
     }
@@ -272,8 +316,8 @@ void report(std::list<Merged>& sets, double records, int64_t top) {
     for (Figures& figures : std::views::values(kinds)) fmt::print("{:12.2f}", figure_of(figures));
   };
   for (const std::string& name : std::views::keys(auto(kinds["all"]))) {
-    const bool is_total =
-        name.starts_with("MB") || name == "sets" || name == "cells held" || name.starts_with("digest");
+    const bool is_total = name.starts_with("MB") || name.starts_with("ms") || name == "sets" ||
+                          name == "cells held" || name.starts_with("digest");
     print(is_total ? name : name + " a record",
           [&](Figures& of) { return of[name] / (is_total ? 1 : records); });
   }
@@ -337,6 +381,7 @@ void run(Options options, const std::string& words) {
 }  // namespace millrace::bench
 
 int main(int count, char** arguments) try {
+  millrace::activate_layout(millrace::newest_layout());
   millrace::bench::Options options = {{"meters", 200'000'000},
                                       {"share", 32},
                                       {"views", 1200},

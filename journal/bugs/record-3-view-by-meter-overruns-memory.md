@@ -16,3 +16,5 @@
 - **The rest.** Views borrowed room that uncounted buffers were using. Those are now measured and charged: see [the design](../memory-of-many.md). The steady load went from about 280 MiB with the program to between 223 and 245 in seven runs.
   That margin is too small to call it cured, since tables that grow within a step are still charged only afterwards. So it stays open, and its test may fail.
   Eight later runs, on a busy machine, peaked at 208 to 238 MiB. No further fix was tried.
+- **Sums.** With 1.2M meters the set just fitted, and its first final made sums that were charged only afterwards: 263 to 265 MiB. They are now charged first, and the set is suspended instead: 218 MiB.
+  With 1M meters the peak is 247 MiB, and with 1.6M it is 255, so it stays open. Assembling a final is still not charged, and takes about 70 MB for 800,000 groups. That would have to be done in pages.

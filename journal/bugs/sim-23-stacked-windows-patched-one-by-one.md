@@ -1,7 +1,5 @@
 # A stacked roll-up's windows were patched one by one
 
-**Open.** The fix and its test are in [a patch](../patches/stacked-patches-together.patch), which is not applied yet.
-
 - **Found by** seed 850 of 4b650ec4, the only one of 3,600 to fail.
 - **How it showed.** Several erasures changed 74 saved windows of a sliding roll-up, two views above the table. Its subscriber was told within 60 s that they had changed, but still had the old rows when the minute was over. No message was wrong.
 - **Cause.** A maximum cannot be subtracted, so the patcher read the source again, and did so for each window by itself. Each such read went through both views below, and took 0.7 s on that seed's slow workers. Some thirty windows were patched before any was sent, so the subscriber heard nothing for 22 s at a time.

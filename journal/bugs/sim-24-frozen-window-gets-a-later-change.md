@@ -1,7 +1,5 @@
 # A saved window got a change that was made after its records had expired
 
-**Open.** The fix and its test are in [a patch](../patches/frozen-windows.patch), which is not applied yet.
-
 - **Found by** seed 736, a mild run with erasures, both dimensions and a changing retention.
 - **How it showed.** A sliding roll-up's window from 8 to 24 had 53 records in one group, where the model required 55. It lacked no change, but had one too many.
   The cutoff was seen at 10 at 57.04 s. Meter 12 was erased at 57.08 s, with the warning that such windows stay as they are. Yet the window lost all that meter's records, five of them before the cutoff. Three records that the model left open made up the difference.

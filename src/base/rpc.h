@@ -25,7 +25,8 @@ namespace millrace {
 // Who sent a request.
 struct Caller {
   Address address;
-  std::string user;  // Empty for a node, and where no users are defined.
+  std::string user;                  // Empty for a node, and where no users are defined.
+  uint32_t layout_max = UINT32_MAX;  // The newest that it reads.
 };
 
 // Calls `lapse` once `caller` has had `rest` to ask for more. On a slow line that starts when its last reply
@@ -216,7 +217,7 @@ class Rpc {
     std::string user = or_throw(pass_gate(from, kForClients ? std::optional(Permission{}) : std::nullopt));
     auto request = from_bytes<Request>(std::move(body.bytes), body.layout);
     if constexpr (kForClients) or_throw(pass_gate(from, request.permission()));
-    return {Caller{std::move(from), std::move(user)}, std::move(request)};
+    return {Caller{std::move(from), std::move(user), body.reply_layout}, std::move(request)};
   }
 
   template <class Request>

@@ -6,6 +6,8 @@ foreach(layer IN LISTS layers)
     target_link_libraries(millrace PRIVATE millrace_${layer})
   endif()
 endforeach()
+find_package(absl REQUIRED)
+target_link_libraries(millrace PRIVATE absl::symbolize)
 
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   find_library(JEMALLOC libjemalloc_pic.a REQUIRED)

@@ -31,19 +31,14 @@ void report(const std::string& line) {
 }
 
 backup::Location location_of(const Options& options) {
-  return backup::parse_location(options.location, [](const char* name) {
-    const char* value = std::getenv(name);
-    return std::string(value != nullptr ? value : "");
-  });
+  return backup::parse_location(options.location, backup::process_environment);
 }
 
 // A client that has opened a location.
 struct StoreClient : Client {
   StoreClient(const ClientOptions& options, const backup::Location& location)
       : Client(options), store(stores.open(location)), place{location, *store} {
-    if (const char* command = std::getenv(backup::kCredentialsCommand);
-        command != nullptr && *command != '\0')
-      stores.use_credentials_command(command);
+    stores.use_credentials_command(backup::process_environment);
   }
 
   backup::Session session{rpc, seeds, report};

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/workload_options.h"
 #include "grid/run/run.h"
+#include "grid/workload/row_queries.h"
 #include "runtime/descriptor.h"
 
 namespace millrace::cli {
@@ -21,6 +22,9 @@ struct Options {
   int seconds = 120;
   int queries = 600;
   bool meter_view = false;
+  bool previous_view = false;
+  int row_views = 0;
+  int64_t rows_one_in = 1000;
   HubOptions hub;
   std::optional<int> subscribers;
   std::optional<int64_t> sample_every;
@@ -82,7 +86,8 @@ void complete(Options& options) {
                            run.resend_event_seconds * kSecond + run.workload.lateness)
     throw Error(sqlstate::kInvalidParameter, "by --resend-at, those records have not all been sent once");
   run.sample_every = options.sample_every.value_or(1 + (span - 1) / (5 * kMinute));
-  run.subscribers = options.subscribers.value_or(std::min(400, options.queries));
+  run.subscribers = options.subscribers.value_or(
+      std::min(400, options.queries + options.row_views + int{options.previous_view}));
 }
 
 std::vector<View> views_of(const Options& options, const Workload& workload) {
@@ -92,6 +97,14 @@ std::vector<View> views_of(const Options& options, const Workload& workload) {
   if (options.meter_view)
     queries.push_back(
         {.keys = {{kMeter}}, .aggregates = {{Aggregate::kSum, kLoad}}, .slide = kMinute, .size = kMinute});
+  if (options.previous_view) {
+    queries.push_back({.keys = {{kFeeder}},
+                       .aggregates = {{Aggregate::kSum, kLoad}},
+                       .slide = 10 * kSecond,
+                       .size = kMinute,
+                       .reach = kHour});
+  }
+  std::ranges::move(row_queries(options.row_views, options.rows_one_in), std::back_inserter(queries));
   std::vector<View> views;
   views.reserve(queries.size());
   for (const Query& query : queries)
@@ -167,8 +180,17 @@ void add_load_options(CLI::App& app, Options& options) {
       ->capture_default_str();
   add("--queries", options.queries, "Standing queries")->check(CLI::Range(1, 100'000))->capture_default_str();
   app.add_flag("--meter-view", options.meter_view, "And one with a group for every meter")->group("Load");
+  app.add_flag("--previous-view", options.previous_view, "And one that sums each load less the previous one")
+      ->group("Load")
+      ->excludes("--hot-keys");
+  add("--row-views", options.row_views, "And this many views of rows")->check(CLI::Range(0, 10'000));
+  add("--rows-one-in", options.rows_one_in, "Each of which passes one record in about this many")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
+  add("--lake", run.lake, "Publish the table as Parquet to this empty location, in periods of 10 s");
   add("--subscribers", options.subscribers, "Connections that follow them; 400, or one a query")
       ->check(CLI::Range(1, 10'000));
+  app.add_flag("--gzip", options.site.accepts_gzip, "They accept gzip, as browsers do")->group("Load");
   add("--analysts", run.analysts, "Each asks an ad-hoc query every 5 s")
       ->check(CLI::Range(0, 100))
       ->capture_default_str();
@@ -232,7 +254,7 @@ void add_hub_options(CLI::App& app, Options& options) {
 void choose_hub(const CLI::App& app, Options& options) {
   const bool is_hub = options.queries_kind == "hub";
   const std::set<std::string> not_for_hub = {"--text-key", "--long-key",  "--extra-columns", "--hot-keys",
-                                             "--via",      "--retention", "--share"};
+                                             "--via",      "--retention", "--share",         "--row-views"};
   for (const CLI::Option* given : app.parse_order()) {
     if (is_hub ? not_for_hub.contains(given->get_name()) : given->get_group() == kHubGroup)
       throw Error(sqlstate::kInvalidParameter, "{} does not take {}", options.queries_kind,
@@ -296,6 +318,9 @@ const Command kCommand(
       app.add_option(
              "--sample-every", options->sample_every,
              "Compare the rows of one window in this many; by default of all in 5 minutes of event time")
+          ->check(CLI::PositiveNumber);
+      app.add_option("--check-views", options->run.check_views,
+                     "Compute one view in this many again, which shortens the check of a large run")
           ->check(CLI::PositiveNumber);
       add_workload_options(app, options->run.workload);
       options->client.add_to(app);

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cli/command.h"
 #include "cli/demo_restatement.h"
+#include "cli/node_memory.h"
 #include "cli/workload_options.h"
 #include "grid/run/run.h"
 
@@ -15,6 +16,7 @@ using namespace grid;
 
 struct Options {
   std::optional<int> seconds;
+  LocalMemory memory;
   SiteOptions site{.nodes = 3, .base_port = 7400, .server_cores = 0};
   RunOptions run{.workload = {.meters = 200'000, .feeds = 4, .lateness = 15 * kSecond},
                  .subscribers = 1,
@@ -100,6 +102,7 @@ void introduce(Site& site, const WorkloadOptions& workload) {
 
 int demo(Options options) {
   RunOptions& run = options.run;
+  options.site.node_arguments = options.memory.node_arguments(options.site.nodes);
   Site site(options.site);
   show_restatements(site.cluster().http);
   run.endless = !options.seconds;
@@ -134,6 +137,7 @@ Command::Action define(CLI::App& app) {
       ->check(CLI::Range(1024, 55'000))
       ->capture_default_str();
   app.add_option("--data", options->site.data, "Where to keep its data until it ends")->capture_default_str();
+  options->memory.add_to(app);
   return [options] { return demo(*options); };
 }
 

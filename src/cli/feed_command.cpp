@@ -195,7 +195,9 @@ class Feeder {
 
   Task<> send(std::shared_ptr<const Input> input, bool endless) {
     format::ReadOptions reading = read_options(*read_under_);
-    reading.syntax = kSyntaxes.at(options_.format);
+    // A Parquet file that is empty, or whose start is damaged, would be taken for CSV.
+    const bool is_named_parquet = options_.format == "auto" && input->name().ends_with(".parquet");
+    reading.syntax = kSyntaxes.at(is_named_parquet ? "parquet" : options_.format);
     reading.keep_invalid = options_.on_error == "aside";
     reading.read_again = input->read_again();
     const std::optional<uint64_t> size = reading.input_bytes = input->size();
@@ -237,8 +239,7 @@ class Feeder {
   void take_new_columns(server::RecordStream& stream) {
     const partition::TableDef& before = *generations_.back();
     const partition::TableDef& now = *table_.definition();
-    if (now.schema.size() == before.schema.size() && now.options.open_column == before.options.open_column)
-      return;
+    if (now.schema == before.schema && now.options.open_column == before.options.open_column) return;
     const auto next = std::make_shared<partition::TableDef>(now);
     if (now.options.zone != before.options.zone || now.name != before.name) {
       // One input has one zone and one table, so its sender must go on noticing that either has changed.

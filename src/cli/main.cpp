@@ -10,12 +10,14 @@
 #include "base/layout.h"
 #include "cli/allocator.h"
 #include "cli/command.h"
+#include "cli/crash.h"
 #include "cli/tell.h"
 
 namespace {
 
 void set_up_process() {
   millrace::cli::tune_allocator();
+  millrace::cli::print_stack_at_crash();
   std::signal(SIGPIPE, SIG_IGN);
   prctl(PR_SET_NAME, "millrace");  // The nodes of a local cluster are started as /proc/self/exe.
 

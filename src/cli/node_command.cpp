@@ -13,6 +13,7 @@
 #include "cli/certificate.h"
 #include "cli/client.h"
 #include "cli/command.h"
+#include "cli/node_memory.h"
 #include "cli/secret.h"
 #include "kafka/connectors.h"
 #include "kafka/service.h"
@@ -31,7 +32,6 @@
 namespace millrace::cli {
 namespace {
 
-constexpr size_t kMemoryBytesMin = size_t{128} << 20;
 constexpr Duration kStopTimeMax = 5s;  // The disk may hang.
 
 struct Options {
@@ -73,8 +73,7 @@ void check(const Options& options) {
   const auto way = std::filesystem::relative(options.witness, std::filesystem::absolute(options.data));
   if (*way.begin() != "..")
     refuse("--witness must be outside --data, or a copy of the data would vouch for itself");
-  if (options.memory_bytes > 0 && options.memory_bytes < kMemoryBytesMin)
-    refuse("--memory must be 128MiB or more");
+  check_memory(options.memory_bytes);
   if (options.certificate_file.empty() != options.key_file.empty())
     refuse("--tls-cert and --tls-key go together");
   if (!options.old_secret_file.empty() && options.secret_file.empty())
@@ -173,10 +172,19 @@ size_t threads_for(const Options& options) {
   kafka::Service subscriptions(node.catalog, node.groups, node.feeds, node.queries, vault);
   // A call that was cancelled may go on beside its successor.
   BlockingCalls deliveries(runtime, "publication", 2 * catalog::PublicationDef::kCountMax);
-  publication::Service publications(
-      {node.catalog, node.partitions, node.router, node.windows,
-       kafka::connectors(deliveries, subscriptions.handles()), vault, runtime.memory().limit_bytes() / 128},
-      node.groups, node.queries);
+  // Not the stores of backups, whose credentials come with each command. A lake repeats a write by itself.
+  backup::SystemStores lakes(runtime, {.patience = 5s,
+                                       .calls_per_location = 8,
+                                       .locations = catalog::PublicationDef::kCountMax + 1,
+                                       .directory_call_time_max = 1min});
+  lakes.use_credentials_command(backup::process_environment);
+  const auto open_lake = [&](const std::string& location) {
+    return lakes.open(backup::parse_location(location, backup::process_environment));
+  };
+  publication::Service publications({node.catalog, node.partitions, node.router, node.windows,
+                                     kafka::connectors(deliveries, subscriptions.handles()), vault,
+                                     runtime.memory().limit_bytes() / 128, open_lake},
+                                    node.groups, node.queries);
   const TlsContext tls = tls_for_users(options, authority, self);
   const server::Server server(
       runtime.io(),

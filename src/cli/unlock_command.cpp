@@ -1,6 +1,7 @@
 // `millrace unlock`: lets users log in again, after a loss of the catalog has locked them all.
 #include <fmt/ranges.h>
 
+#include "catalog/model/single_sign_on.h"
 #include "catalog/replication/client.h"
 #include "cli/client.h"
 #include "cli/command.h"
@@ -40,9 +41,12 @@ std::string describe_rights(const catalog::State& state, const catalog::User& us
 Task<> unlock(Client& client, Options options) {
   const catalog::State state =
       or_throw(co_await catalog::fetch_state(client.rpc, client.seeds, 10s, {.whole = true}));
+  std::set<std::string> roles;
+  for (const auto& [name, user] : state.users) roles.insert(user->member_of.begin(), user->member_of.end());
   std::vector<std::string> locked;
   for (const auto& [name, user] : state.users) {
-    if (user->is_locked && user->has_password()) locked.push_back(name);
+    const bool signs_on = catalog::may_sign_on(state, name) && !roles.contains(name);
+    if (user->is_locked && (user->has_password() || signs_on)) locked.push_back(name);
   }
   const std::vector<std::string> chosen = options.all ? locked : options.users;
   if (!chosen.empty()) {

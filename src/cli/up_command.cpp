@@ -3,6 +3,7 @@
 #include "catalog/replication/identity.h"
 #include "cli/client.h"
 #include "cli/command.h"
+#include "cli/node_memory.h"
 #include "grid/local_cluster.h"
 #include "runtime/endpoint.h"
 
@@ -35,7 +36,8 @@ void check_same_ports(const grid::LocalCluster::Options& options) {
       options.directory.native(), port);
 }
 
-int up(grid::LocalCluster::Options options) {
+int up(grid::LocalCluster::Options options, const LocalMemory& memory) {
+  options.node_arguments = memory.node_arguments(options.nodes);
   // Otherwise a cluster that has these ports would be taken for the new one.
   if (const int free = grid::LocalCluster::free_base_port(options.base_port, options.nodes);
       free != options.base_port) {
@@ -45,8 +47,6 @@ int up(grid::LocalCluster::Options options) {
                 options.base_port, free);
   }
   check_same_ports(options);
-  const size_t memory_bytes = std::max(usable_memory_bytes() / 2 / options.nodes, size_t{128} << 20);
-  options.node_arguments = {"--memory", std::to_string(memory_bytes)};
   grid::LocalCluster cluster(options);
   SystemRuntime runtime;
   runtime.on_interrupt([&] { runtime.stop(); });
@@ -78,7 +78,9 @@ Command::Action define(CLI::App& app) {
                  "The first node's --listen port; SQL is at +32 and HTTP at +80")
       ->check(CLI::Range(1, 60000))
       ->capture_default_str();
-  return [options] { return up(*options); };
+  const auto memory = std::make_shared<LocalMemory>();
+  memory->add_to(app);
+  return [options, memory] { return up(*options, *memory); };
 }
 
 const Command kCommand("up", "Start, or restart, a cluster on this machine", define);

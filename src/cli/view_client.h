@@ -8,6 +8,7 @@
 #include "format/parse.h"
 #include "format/print.h"
 #include "partition/routing/inquiry.h"
+#include "query/bind/view_advice.h"
 #include "server/remote.h"
 
 namespace millrace::cli {
@@ -17,7 +18,10 @@ class ViewClient {
   ViewClient(const ClientOptions& options, const std::string& name) : client_(options) {
     const catalog::State state = runtime().run(catalog::fetch_state_for_names(client_.rpc, client_.seeds));
     view_ = catalog::find(state.views, key_named(state, name));
-    if (!view_) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
+    if (!view_) {
+      throw query::not_a_view(state, key_named(state, name),
+                              {sqlstate::kUndefinedTable, "view \"{}\" does not exist", name});
+    }
     nodes_ = client_.seeds;
     learn(state);
     following_.spawn(follow());

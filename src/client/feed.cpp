@@ -100,14 +100,16 @@ class Feed::Impl {
 
   Task<> send(Batch records) {
     if (broken_) throw Error(sqlstate::kUnavailable, "earlier records are unacknowledged");
-    feed::Request request =
-        feeds_.begin(definition_, name_, {.is_of_client = true, .takes_table_zone = options_.zone.empty()},
-                     options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver);
+    feed::Request request = feeds_.begin(
+        definition_, name_,
+        {.is_of_client = true, .takes_table_zone = options_.zone.empty(), .doubts_positions = !has_written_},
+        options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver);
     const std::vector<Outcome> outcomes = co_await order_.write(
         records, [&](Duration /*waited*/) { return request.write(std::move(records), options_.patience); });
     tally_.add(outcomes);
     if (const auto rows = std::ranges::count(outcomes, Outcome::kUnacknowledged); rows > 0)
       throw Error(sqlstate::kUnavailable, "{} records are unacknowledged: send them again", rows);
+    has_written_ = true;
     co_await request.finish(
         {options_.progress_from_records ? Progress::Kind::kFromRecords : Progress::Kind::kUnchanged});
   }
@@ -162,7 +164,8 @@ class Feed::Impl {
   // These belong to the loop, except while nothing is in flight.
   feed::KeyOrder order_{runtime_, *definition_};
   feed::Tally tally_;
-  bool broken_ = false;  // Later batches must not move progress past the one that failed.
+  bool has_written_ = false;  // So a partition has vouched for the columns of `definition_`.
+  bool broken_ = false;       // Later batches must not move progress past the one that failed.
   TaskScope tasks_;
   std::jthread loop_;
 };

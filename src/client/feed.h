@@ -15,8 +15,18 @@ namespace millrace::client {
 
 using Time = std::chrono::time_point<std::chrono::system_clock, std::chrono::microseconds>;
 
+// For a column of the type time.
+struct TimeOfDay {
+  std::chrono::microseconds since_midnight;
+};
+
+// For a column of the type bytea, which gets these bytes as they are.
+struct Binary {
+  std::string_view bytes;
+};
+
 // Text is read as SQL would read it for the column's type, so it serves for uuid, jsonb and exact numerics.
-using Value = std::variant<std::nullptr_t, bool, int64_t, double, std::string_view, Time>;
+using Value = std::variant<std::nullptr_t, bool, int64_t, double, std::string_view, Time, TimeOfDay, Binary>;
 
 struct Options {
   std::vector<std::string> cluster = {"127.0.0.1:7400"};  // The --listen addresses of some nodes.
@@ -65,8 +75,9 @@ class Feed {
   // Does not wait: records since the last flush() may or may not be saved. The feed stays open.
   ~Feed();
 
-  // One record, in the order of the table's columns; those left out at the end are NULL. Records are sent
-  // in the background as batches fill, and this waits while too many are unacknowledged.
+  // One record, in the order of the table's columns when the feed was opened; those left out at the end are
+  // NULL. Records are sent in the background as batches fill, and this waits while too many are
+  // unacknowledged.
   void add(const std::vector<Value>& record);
   // Sends the rest, and waits until every record has its outcome. Counts those since the previous call.
   Counts flush();

@@ -3,6 +3,9 @@
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
+#include "column/dropped.h"
+#include "format/bytea.h"
+#include "format/print.h"
 #include "format/readers/local_times.h"
 #include "format/readers/record_reader.h"
 
@@ -19,12 +22,19 @@ std::string text_of(std::nullptr_t) { return {}; }
 std::string text_of(Time time) {
   return absl::FormatTime(absl::FromUnixMicros(micros(time)), absl::UTCTimeZone());
 }
+std::string text_of(TimeOfDay time) {
+  Buffer text;
+  format::print_time_of_day(text, time.since_midnight.count());
+  return std::string(text.view());
+}
+std::string text_of(Binary value) { return format::print_bytea(value.bytes); }
 std::string text_of(auto value) { return fmt::to_string(value); }
 
 size_t text_bytes_of(std::span<const Value> record) {
   size_t bytes = 0;
   for (const Value& value : record) {
     if (const auto* text = std::get_if<std::string_view>(&value)) bytes += text->size();
+    if (const auto* binary = std::get_if<Binary>(&value)) bytes += binary->bytes.size();
   }
   return bytes;
 }
@@ -35,6 +45,8 @@ bool append_directly(const Value& value, ColumnBuilder& out) {
   const auto* integer = std::get_if<int64_t>(&value);
   const auto* real = std::get_if<double>(&value);
   const auto* time = std::get_if<Time>(&value);
+  const auto* time_of_day = std::get_if<TimeOfDay>(&value);
+  const auto* binary = std::get_if<Binary>(&value);
   if (integer != nullptr && type == TypeId::kBigint) {
     out.add(*integer);
   } else if (integer != nullptr && type == TypeId::kInteger && std::in_range<int32_t>(*integer)) {
@@ -43,6 +55,12 @@ bool append_directly(const Value& value, ColumnBuilder& out) {
     out.add(*real);
   } else if (time != nullptr && type == TypeId::kTimestamp && kUsualTimes.contains(*time)) {
     out.add(micros(*time));
+  } else if (time_of_day != nullptr && type == TypeId::kTimeOfDay) {
+    if (time_of_day->since_midnight < 0h || time_of_day->since_midnight > 24h)
+      throw Error("22008", "time out of range: \"{}\"", text_of(*time_of_day));
+    out.add<int64_t>(time_of_day->since_midnight.count());
+  } else if (binary != nullptr && type == TypeId::kBytes) {
+    out.add_string(binary->bytes);
   } else {
     return false;
   }
@@ -52,7 +70,10 @@ bool append_directly(const Value& value, ColumnBuilder& out) {
 }  // namespace
 
 Rows::Rows(const partition::TableDef& table, std::string_view zone, std::string_view repeated_hour)
-    : schema_(table.schema), rules_(table.rules), batch_(types_of(schema_)) {
+    : schema_(table.schema),
+      width_(schema_.size() - count_dropped(schema_)),
+      rules_(table.rules),
+      batch_(types_of(schema_)) {
   if (!repeated_hour.empty()) pass_ = format::parse_hour_pass_of_stream(repeated_hour);
   if (!zone.empty()) {
     values_.zone = format::parse_load_zone(zone);
@@ -66,14 +87,14 @@ Rows::Rows(const partition::TableDef& table, std::string_view zone, std::string_
 }
 
 void Rows::add(std::span<const Value> record) {
-  if (record.size() > schema_.size())
-    throw Error(sqlstate::kInvalidParameter, "{} values for {} columns", record.size(), schema_.size());
+  if (record.size() > width_)
+    throw Error(sqlstate::kInvalidParameter, "{} values for {} columns", record.size(), width_);
   const size_t text_bytes = text_bytes_of(record);
   if (text_bytes > format::kRecordBytesMax) throw Error(sqlstate::kLimitExceeded, "the record is over 1 MiB");
-  for (size_t column = 0; column < schema_.size(); ++column) {
+  for (size_t column = 0, taken = 0; column < schema_.size(); ++column) {
     try {
-      if (column < record.size()) {
-        append(column, record[column], batch_[column]);
+      if (taken < record.size() && !is_dropped(schema_[column])) {
+        append(column, record[taken++], batch_[column]);
       } else if (const std::optional<Column>& value = rule_of(rules_, column).default_value) {
         batch_[column].append(*value, 0, 1);
       } else {
@@ -95,6 +116,8 @@ Batch Rows::take() {
 }
 
 void Rows::parse(size_t column, std::string_view text, ColumnBuilder& out) {
+  if (out.type().id == TypeId::kTimeOfDay)
+    return out.add(format::parse_loaded_time_of_day(text, values_.date_order));
   const std::optional<uint32_t> length = rules_.empty() ? std::nullopt : rule_of(rules_, column).length_max;
   parsers_[column].append(length ? fit_length(text, *length) : text, out);
 }

@@ -24,6 +24,7 @@ class Rows {
   void append(size_t column, const Value& value, ColumnBuilder& out);
 
   Schema schema_;
+  size_t width_;  // How many of its columns have not been dropped.
   ColumnRules rules_;
   std::optional<size_t> needs_offset_;  // The event time, if no zone has been given.
   format::Options values_;

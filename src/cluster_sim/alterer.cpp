@@ -7,6 +7,16 @@ namespace millrace::simulation {
 void Alterer::tick() {
   if (!stage_.healed && finished() && stage_.random.chance(0.05)) draw_statement();
   if (!statement_.empty()) errands_.start_alone(std::bind_front(&Alterer::run, this));
+  if (!stage_.healed && stage_.nodes.table()->shards.size() < stage_.scenario.shards_max &&
+      stage_.random.chance(0.01))
+    errands_.start_alone(std::bind_front(&Alterer::double_shards, this));
+}
+
+// As a merger does whose part is too large.
+Task<> Alterer::double_shards(size_t at) {
+  const auto count = static_cast<uint32_t>(2 * stage_.nodes.table()->shards.size());
+  if (co_await stage_.nodes.node(at)->catalog.change(catalog::AddShards{Scenario::kTable, count}))
+    ++stage_.counters["shards_doubled"];
 }
 
 void Alterer::draw_statement() {

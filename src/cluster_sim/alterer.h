@@ -1,5 +1,5 @@
-// Changes the retention and the allowed_lateness of `readings`, and replaces views. It repeats each statement
-// until it has succeeded, since one that overtook it could undo its effect.
+// Changes the retention and the allowed_lateness of `readings`, doubles its shards, and replaces views. It
+// repeats each statement until it has succeeded, since one that overtook it could undo its effect.
 #pragma once
 
 #include "cluster_sim/errands.h"
@@ -16,6 +16,7 @@ class Alterer {
  private:
   void draw_statement();
   Task<> run(size_t at);
+  Task<> double_shards(size_t at);
 
   Stage& stage_;
   std::string statement_;

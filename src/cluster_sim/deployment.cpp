@@ -14,7 +14,7 @@ constexpr uint64_t kLogHeadroomBytes = 1 << 20;
 }  // namespace
 
 Deployment::Deployment(sim::World& world, const Scenario& scenario)
-    : destinations(world), world_(world), scenario_(scenario) {
+    : destinations(world), lake_store(world), world_(world), scenario_(scenario) {
   while (size() < scenario.nodes) add_node();
 }
 
@@ -44,6 +44,7 @@ void Deployment::start(size_t index) {
   if (scenario_.retention) options.trees.settled_rows_min = 32;
   options.change_logs = scenario_.change_logs;
   options.views = scenario_.view_tuning;
+  if (scenario_.has_branches) options.flat_nodes_max = 0;
   options.scrub_every(scenario_.scrub_every);
   const backup::OpenStore open_store = [this, &runtime = machine.runtime()](const backup::Location&) {
     return std::make_unique<backup::MemoryStore>(runtime, objects);
@@ -54,9 +55,11 @@ void Deployment::start(size_t index) {
     node::Node& node = *slot.node;
     // Every other node can remember only a few rows of a topic.
     machine.emplace<publication::Service>(
-        publication::Surroundings{node.catalog, node.partitions, node.router, node.windows,
-                                  destinations.connectors(machine.runtime()), std::nullopt,
-                                  index % 2 == 0 ? size_t{4} << 10 : size_t{4} << 20},
+        publication::Surroundings{
+            node.catalog, node.partitions, node.router, node.windows,
+            destinations.connectors(machine.runtime()), std::nullopt,
+            index % 2 == 0 ? size_t{4} << 10 : size_t{4} << 20,
+            [this, &runtime = machine.runtime()](const std::string&) { return lake_store.open(runtime); }},
         node.groups, node.queries);
     slot.clients = &machine.emplace<TaskScope>();
   } catch (const Error& error) {

@@ -3,6 +3,7 @@
 
 #include "backup/store/memory_store.h"
 #include "cluster_sim/destinations.h"
+#include "cluster_sim/lake_store.h"
 #include "cluster_sim/scenario.h"
 #include "node/node.h"
 
@@ -57,6 +58,7 @@ class Deployment {
   // Where backups go. Every other node can reach it.
   backup::MemoryStore::Objects objects{[this] { return world_.wall_time(); }};
   Destinations destinations;
+  LakeStore lake_store;
 
  private:
   struct Slot {

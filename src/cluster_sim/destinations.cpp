@@ -63,9 +63,9 @@ class Destinations::Producer final : public publication::Topic {
     co_await kafka_.travel(runtime_);
   }
 
-  Task<std::optional<std::string>> cleanup_policy() override {
+  Task<std::optional<publication::CleanupPolicy>> cleanup_policy() override {
     co_await kafka_.travel(runtime_);
-    co_return kafka_.is_compacted ? "compact" : "delete";
+    co_return publication::CleanupPolicy{kafka_.is_compacted ? "compact" : "delete", 0s};  // See compact().
   }
 
   Task<std::vector<publication::TopicReader::Offsets>> offsets() override {

@@ -97,6 +97,7 @@ Task<> Epilogue::listen(Listener& listener, node::Node& node, const sim::Machine
       .views = {view}, .emit = window::Emit::kFinal, .from = Scenario::kBeforeAllWindows};
   if (!listener.cursor.empty()) request.after = {listener.cursor};
   WindowRows rows;
+  bool is_within_window = false;
   try {
     for (const auto subscription = node.windows.subscribe(std::move(request));;) {
       const std::vector<window::EventPtr> events = co_await subscription->next();
@@ -104,6 +105,7 @@ Task<> Epilogue::listen(Listener& listener, node::Node& node, const sim::Machine
       for (const window::EventPtr& event : events) {
         if (event->type != window::Event::Type::kWindow) continue;
         for (size_t row = 0; row < event->rows.rows; ++row) add_row(rows, event->rows, row);
+        is_within_window = event->more;
         if (event->more) continue;
         spdlog::debug("{} has a {} window ending at {}, of {} rows", view->name, name_of(event->status),
                       show(event->window.end), rows.size());
@@ -118,6 +120,8 @@ Task<> Epilogue::listen(Listener& listener, node::Node& node, const sim::Machine
     }
   } catch (const Error& error) {
     if (!machine.running()) co_return;
+    // Amid the epilogue's faults, the rest of a window that comes in pages may not be had in time.
+    if (error.is(sqlstate::kUnavailable) && is_within_window) co_return listener.seat.leave();
     if (!error.is("72000") || !stage_.scenario.retention ||
         stage_.model.lowest_rollup(listener.view) != nullptr)
       stage_.fail("in the epilogue, a subscription failed: " + error.message());

@@ -22,7 +22,8 @@ void Eraser::tick() {
 
 bool Eraser::may_cut(const Erasure& erasure, const ViewSpec& view) const {
   const Timestamp start = view.start_of(view.end_after(erasure.before));
-  return view.is_rollup && view.by_meter && start < std::min(erasure.before, stage_.model.kept_from());
+  return view.is_rollup && view.by_meter &&
+         start < std::min(erasure.before, stage_.model.kept_from() + view.reach);
 }
 
 bool Eraser::reaches_expired_total(const Erasure& erasure) const {
@@ -67,7 +68,8 @@ Task<> Eraser::erase(size_t at) {
 
 Task<> Eraser::vacuum(size_t at) {
   if (stage_.random.chance(0.5)) co_return co_await vacuum_under_cursor(stage_, at);
-  co_await attempt_sql(stage_, at, "VACUUM readings");
+  const Moment began = stage_.model.now();
+  if (co_await attempt_sql(stage_, at, "VACUUM readings")) stage_.on_vacuumed(began);
 }
 
 Task<> Eraser::read_aside(size_t at) {
@@ -82,14 +84,17 @@ Task<> Eraser::read_aside(size_t at) {
 
 Task<bool> Eraser::check_purge(size_t at, Moment erased_by) {
   if (!co_await attempt_sql(stage_, at, "VACUUM")) co_return false;
+  stage_.on_vacuumed(erased_by);
   std::set<std::string, std::less<>> notes;
   for (const Erasure& erasure : stage_.model.erasures()) {
     if (erasure.known_at > erased_by) continue;
     for (const Key& key : std::views::keys(stage_.model.readings.within({.end = erasure.before}))) {
-      // The older windows of a roll-up that is not by the key stay as they are.
+      // The older windows of a roll-up that is not by the key stay as they are. So do any roll-up's rows of
+      // later records, which may have had this one for a predecessor.
       const auto may_keep = [&](const ViewSpec& view) {
-        return view.is_rollup && !view.by_meter && view.aggregates == ViewSpec::Aggregates::kMany &&
-               view.start_of(view.end_after(key.time)) < stage_.model.kept_from(erasure.known_at);
+        return view.is_rollup && (!view.by_meter || (view.reach > 0s && erasure.before != kAllTime)) &&
+               view.aggregates == ViewSpec::Aggregates::kMany &&
+               view.needed_from(view.end_after(key.time)) < stage_.model.kept_from(erasure.known_at);
       };
       if (erasure.covers(key) && std::ranges::none_of(stage_.scenario.views, may_keep))
         notes.insert(note_of(key));

@@ -1,5 +1,7 @@
 #include "cluster_sim/faults.h"
 
+#include "window/merging/protocol.h"
+
 #include "base/handle.h"
 #include "catalog/model/change.h"
 
@@ -21,6 +23,33 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kMoments
     {"membership_change", "raft_membership_changes_total"},
     {"segment_release", "log_segments_released_total"},
 }};
+
+// Does what a node does that is short of processors: has some pane sets suspended, and revisions dropped.
+Task<> shed_load(Stage& stage, size_t at, Duration until) {
+  partition::Router& router = stage.nodes.node(at)->router;
+  const auto ask = [&](uint32_t shard, auto request) {
+    return partition::ask_role(router, Scenario::kTable, partition::shard_group(shard), 1s, 2s,
+                               [request] { return request; });
+  };
+  try {
+    const auto layout = co_await ask(0, window::GetLayout{Scenario::kTable});
+    if (!layout) co_return;
+    window::ShedLoad request{.drops_revisions = true};
+    for (const auto& [id, set] : window::Layout::parse(layout->changes).sets) {
+      if (stage.random.chance(0.7)) request.held.insert(id);
+    }
+    for (; !stage.healed && stage.world.elapsed() < until; co_await sleep(router.runtime(), 1s)) {
+      const auto count = static_cast<uint32_t>(router.table(Scenario::kTable)->shards.size());
+      for (uint32_t shard = 0; shard < count; ++shard) {
+        request.role = {Scenario::kTable, window::Shard{shard, count}};
+        const auto suspended = co_await ask(shard, request);
+        if (suspended && !suspended->empty()) ++stage.counters["sets_suspended_for_processors"];
+      }
+    }
+  } catch (const Error& error) {
+    spdlog::debug("the mergers could not be told of the load: {}", error.message());
+  }
+}
 
 }  // namespace
 
@@ -65,6 +94,7 @@ const std::vector<Faults::Fault> Faults::kWild = {
     {"shut_down", &Faults::shut_down, 3},
     {"roll_back_machine", &Faults::roll_back_machine, 3},
     {"skew_clock", &Faults::skew_clock, 2},
+    {"overload", &Faults::overload, 6},
 };
 
 const std::vector<Faults::Fault> Faults::kHarmless = {
@@ -234,6 +264,7 @@ void Faults::afflict(size_t node, Callback undo, std::optional<Duration> length)
   if (!length) length = stage_.random.between(0s, stage_.random.chance(0.3) ? 1s : 8s);
   ++afflictions_[node];
   stage_.sound_since[node].reset();
+  stage_.deafened.erase(node);
   endings_.emplace(stage_.world.elapsed() + *length, std::pair(node, std::move(undo)));
 }
 
@@ -337,6 +368,7 @@ void Faults::deafen(size_t node) {
   std::vector<std::pair<size_t, size_t>> links(stage_.nodes.size());
   for (size_t other = 0; other < links.size(); ++other) links[other] = {other, node};
   cut(std::move(links), node);
+  stage_.deafened.insert(node);
 }
 
 void Faults::mute(size_t node) {
@@ -379,6 +411,12 @@ void Faults::strand_leader(size_t /*node*/) {
 void Faults::wake_to_reads(size_t node) {
   stage_.nodes.resume(node);
   stage_.read_everywhere();
+}
+
+void Faults::overload(size_t node) {
+  if (!stage_.nodes.node(node) || !stage_.nodes.node(node)->ready()) return;
+  const Duration until = stage_.world.elapsed() + stage_.random.between(1s, 25s);
+  stage_.nodes.spawn(node, [&stage = stage_, node, until] { return shed_load(stage, node, until); });
 }
 
 void Faults::skew_clock(size_t /*node*/) {

@@ -73,6 +73,7 @@ class Faults {
   void shut_down(size_t node);
   void roll_back_machine(size_t node);
   void skew_clock(size_t node);
+  void overload(size_t node);
   void cut(std::vector<std::pair<size_t, size_t>> links, size_t node, std::optional<Duration> length = {});
   void apply_cuts();
 

@@ -11,6 +11,19 @@ using partition::Outcome;
 // While one node at a time is killed, paused, or wholly or partly cut off.
 constexpr Duration kWriteDelayMax = 2s;
 
+// Call it at the end of a write whose feed has gone on through another node. A deaf node keeps telling the
+// clock that the write is running, so the watermark could not follow the progress that was stated meanwhile.
+// Under any other mild fault the node falls silent or the write ends, and the finals get no more time.
+void note_overtaken_write(Stage& stage, const sim::Machine& sender, Duration sent_at) {
+  const std::optional<size_t> via = stage.nodes.index_of(sender.address());
+  if (!stage.scenario.mild || !via || !stage.deafened.contains(*via) ||
+      stage.sound_since[*via].value_or(Duration::max()) <= sent_at)
+    return;
+  for (Duration& passed_at : std::views::values(stage.watermarks)) {
+    if (passed_at >= sent_at) passed_at = stage.world.elapsed();
+  }
+}
+
 }  // namespace
 
 Feeds::Feeds(Stage& stage) : stage_(stage) {
@@ -107,6 +120,7 @@ Task<> Feeds::send_request(size_t index, uint64_t run, feed::Client& client, par
   if (!readings.empty())
     outcomes = co_await request.write(batch_of(*table, readings), stage_.random.between(500ms, 5s));
   if (!machine.running()) co_return;
+  if (feed.run != run) note_overtaken_write(stage_, machine, sent_at);
 
   std::vector<Row> unanswered;
   stage_.check([&] {

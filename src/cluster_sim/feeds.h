@@ -23,7 +23,7 @@ class Feeds {
     sim::Machine* machine = nullptr;  // Of a native client. Others go through a node.
     Timestamp made_through = Scenario::kFirstEventTime;
     Timestamp claimed = Scenario::kFirstEventTime;  // The most progress that it has tried to state.
-    Timestamp recorded = Scenario::kFirstEventTime;
+    Timestamp recorded = kBeginningOfTime;
     std::vector<Row> unanswered;
     Duration waited{};  // For the outcomes of those.
     uint64_t run = 0;

@@ -45,7 +45,7 @@ std::string Ledger::show(const Key& key) const {
 
 Ledger::History& Ledger::history_of(const Key& key) {
   History& history = keys_[key];
-  if (table_.is_dimension) by_id_.at(key.id)[key.time] = &history;
+  by_id_.at(key.id)[key.time] = &history;
   return history;
 }
 
@@ -109,6 +109,14 @@ std::optional<Row> Ledger::answered_near(Timestamp time, bool saved) const {
   const Change& first = found->second.front();
   if (first.known_at == kNever && (saved || !first.was_late)) return std::nullopt;
   return Row{found->first, first.value};
+}
+
+std::optional<Timestamp> Ledger::newest_time() const {
+  for (const auto& [key, history] : std::views::reverse(keys_)) {
+    if (history.back().known_at != kNever && !history.back().state.is_deleted && !may_have_vanished(key))
+      return key.time;
+  }
+  return std::nullopt;
 }
 
 bool Ledger::may_be_erased(const Key& key) const {

@@ -83,13 +83,15 @@ class Ledger {
   State known_state(const Key& key, Moment at) const;
   // The first version of a record that has had an outcome, or that is known to be saved, near `time`.
   std::optional<Row> answered_near(Timestamp time, bool saved) const;
+  // The latest event time of a record that is surely in the table.
+  std::optional<Timestamp> newest_time() const;
   bool may_be_erased(const Key& key) const;
   bool is_erased(const Key& key, Moment by) const;
   bool may_have_happened(const Key& key, const Change& change) const;
   auto within(TimeRange times) const {
     return std::ranges::subrange(keys_.lower_bound({times.begin}), keys_.lower_bound({times.end}));
   }
-  // A dimension's, by their times.
+  // By their times.
   const std::map<Timestamp, const History*>& rows_of(int32_t id) const { return by_id_.at(id); }
 
  private:

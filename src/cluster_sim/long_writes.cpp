@@ -11,6 +11,11 @@ namespace {
 // The clock forgets a sender that it has not heard for 30 s.
 constexpr Duration kJudgedFor = 25s;
 
+// Stated progress fails unless the clock has heard it, and with it all of this node's writes.
+Task<> report_writes(node::Node& node, partition::TablePtr table) {
+  co_await node.feeds.begin(table, "").finish({feed::Progress::Kind::kStated, Scenario::kBeforeAllWindows});
+}
+
 }  // namespace
 
 void LongWrites::tick() {
@@ -26,6 +31,7 @@ Task<> LongWrites::write(size_t at) {
   const sim::Machine& machine = stage_.nodes.machine(at);
   const partition::TablePtr table = find_by_path(stage_.nodes.node(at)->catalog.state()->tables, "readings");
   const Duration sent_at = stage_.world.elapsed();
+  stage_.has_begun_long_write = true;
   try {
     if (table) co_await write_slowly(at, table);
   } catch (const Error& error) {
@@ -50,8 +56,14 @@ Task<> LongWrites::write_slowly(size_t at, partition::TablePtr table) {
     expected = request->expect(batch_of(*table, {&*known, 1}));
     request->end_input();
   }
-  // Stated progress fails unless the clock has heard it, and with it all of this node's writes.
-  co_await node.feeds.begin(table, "").finish({feed::Progress::Kind::kStated, Scenario::kBeforeAllWindows});
+  const auto deferrals = [&] { return machine.runtime().metrics()["write_deferrals_total"].load(); };
+  const auto deferrals_before = deferrals();
+  co_await report_writes(node, table);
+  // A write that arrives during the watermark's turn runs only after it. A write of no rows waits for that.
+  if (known && deferrals() > deferrals_before) {
+    co_await request->write(batch_of(*table, std::span<const Row>()), 4s);
+    co_await report_writes(node, table);
+  }
   const auto first = (co_await partition::read_clock(node.router, table->id)).marks.watermark;
   co_await sleep(machine.runtime(), random.between(100ms, random.chance(0.1) ? 10s : 1500ms));
 

@@ -16,7 +16,7 @@ class Loss : Epilogue {
  public:
   Loss(Stage& stage, Timestamp watermark) : Epilogue(stage, watermark) {}
 
-  void play(const std::optional<Publications>& publications) {
+  void play(const OutdatedCopy& outdated_copy) {
     const Timestamp first = watermark_;
     subscribe();
     await_health();
@@ -27,7 +27,7 @@ class Loss : Epilogue {
     await_health();
     write_steps(true);
     judge_views();
-    if (publications) await_last_word([&] { return publications->outdated(stage_.model.now(), watermark_); });
+    await_last_word([&] { return outdated_copy(watermark_); });
     for (const auto& [key, history] : stage_.model.readings.within({first}))
       stage_.counters["records_given_up"] += history.front().tries == 0 ? 1 : 0;
     ++stage_.counters["losses_accepted"];
@@ -186,8 +186,8 @@ class Loss : Epilogue {
 
 }  // namespace
 
-void suffer_loss(Stage& stage, Timestamp watermark, const std::optional<Publications>& publications) {
-  Loss(stage, watermark).play(publications);
+void suffer_loss(Stage& stage, Timestamp watermark, const OutdatedCopy& outdated_copy) {
+  Loss(stage, watermark).play(outdated_copy);
 }
 
 }  // namespace millrace::simulation

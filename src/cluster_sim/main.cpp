@@ -1,11 +1,13 @@
 // millrace_simulate FIRST_SEED [COUNT]
 //
-// Prints a line before each seed, so that a crash names it, then the failures and counters.
-// tests/simulation/simulate.py runs many of these side by side. Set MILLRACE_LOG=debug to follow one seed.
+// Prints a line before each seed, so that a crash names it, then its processor seconds and its failure, and
+// at last the counters. tests/simulation/simulate.py runs many of these side by side. Set MILLRACE_LOG=debug
+// to follow one seed.
 #include <fmt/core.h>
 
 #include <charconv>
 #include <cstdio>
+#include <ctime>
 #include <optional>
 #include <string_view>
 
@@ -34,7 +36,9 @@ int main(int argc, char** argv) {
   for (uint64_t seed = *first; seed < *first + *count; ++seed) {
     fmt::print("seed {}\n", seed);
     std::fflush(stdout);
+    const std::clock_t began = std::clock();
     const millrace::simulation::Verdict verdict = millrace::simulation::simulate(seed);
+    fmt::print("took {:.1f}\n", static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC);
     for (const auto& [name, value] : verdict.counters) seeds_reaching[name] += value > 0 ? 1 : 0;
     if (verdict.failure.empty()) continue;
     failed = true;

@@ -19,7 +19,7 @@ Timestamp Model::shown_from(const ViewSpec& view, Moment at) const {
   // A roll-up keeps what there was when it was created.
   if (const auto created = created_at_.find(view.name); view.is_rollup && created != created_at_.end())
     at = std::min(at, created->second);
-  return view.source ? shown_from(scenario().views[*view.source], at) : kept_from(at);
+  return view.source ? shown_from(scenario().views[*view.source], at) : kept_from(at) + view.reach;
 }
 
 const ViewSpec* Model::lowest_rollup(const ViewSpec& view) const {

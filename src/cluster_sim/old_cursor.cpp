@@ -25,6 +25,7 @@ Task<> vacuum_under_cursor(Stage& stage, size_t at) {
     co_await run("VACUUM readings");
     const Answer rest = co_await run("FETCH ALL FROM c");
     if (!machine.running()) co_return;
+    stage.on_vacuumed(began);
     for (const Row& row : rows_in(rest.batches)) {
       if (stage.model.readings.is_erased(row.key, began))
         stage.fail(fmt::format("after VACUUM, a cursor gave {}, which was erased", note_of(row.key)));

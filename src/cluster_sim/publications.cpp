@@ -11,7 +11,12 @@ using Json = simdjson::dom::element;
 
 Timestamp time_of(Json text) { return timestamp(format::parse_timestamp(text.get_string().value())); }
 Timestamp end_of(Json object) { return time_of(object["window_end"]); }
-int32_t group_of(Json row) { return static_cast<int32_t>(row["g"].get_int64()); }
+
+// Of a row, or of a message's key.
+int32_t group_of(Json row) {
+  if (!row["ts"].is_string()) return static_cast<int32_t>(row["g"].get_int64());
+  return ViewSpec::record_number(time_of(row["ts"]), static_cast<int32_t>(row["meter"].get_int64()));
+}
 
 // Whether a clear, as either destination gets it, is for the window with this end.
 bool clears(Json message, Timestamp end) {

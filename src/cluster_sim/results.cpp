@@ -20,14 +20,17 @@ class Reckoning {
         rollup_(model.lowest_rollup(view)),
         start_(view.start_of(sighting.end)) {}
 
-  // By group, before HAVING.
+  // By group, before HAVING. It may leave out the groups that a part of a window does not show.
   std::map<int32_t, Bounds> bounds() const {
     std::map<int32_t, Bounds> bounds;
     const Timestamp kept_from = view_.is_ad_hoc ? model_.kept_from(sighting_.seen_at) : kBeginningOfTime;
     for (const auto& [key, history] : model_.readings.within({start_, sighting_.end})) {
+      if (view_.by_meter && !sighting_.is_whole && !sighting_.rows.contains(group_of(key, 0))) continue;
       Choice loads = loads_of(key, history);
       if (loads.values.empty()) continue;
-      const Choice groups = groups_of(key);
+      const Choice found = joined_to(key);
+      const Choice groups = groups_of(key, found);
+      if (view_.is_of_rows) loads = values_of_row(loads, found);
       loads.may_lack |= !groups.is_sure() || (key.time < kept_from && !loads.is_sure());
       for (const int32_t number : groups.values) {
         Bounds& group = bounds[number];
@@ -67,25 +70,30 @@ class Reckoning {
   }
 
   // An erasure or a dimension's change is taken even for times whose windows stay as they are.
-  Counts counts_for_record(const Timing& change, Timestamp time) const {
+  // `time` is that of the window's record. It may be the predecessor that has changed.
+  Counts counts_for_record(const Timing& change, Timestamp time,
+                           std::optional<Timestamp> predecessor = {}) const {
     if (const auto has = version_.find(&change); has != version_.end())
       return has->second ? Counts::kYes : Counts::kNo;
     if (!model_.scenario().retention) return counts(change);
     // A window that is read for an earlier change has the later ones too, while its records are on disk.
     const bool reads_kept_records = rollup_ == nullptr && !view_.is_ad_hoc;
-    if (time <
+    if (predecessor.value_or(time) <
         (reads_kept_records ? model_.off_disk_before(change.sent_at) : model_.gone_before(change.sent_at)))
       return Counts::kNo;
     const bool is_on_rollup = rollup_ != nullptr && rollup_ != &view_;
-    const Timestamp needed_from = is_on_rollup ? rollup_->start_of(rollup_->end_after(time)) : start_;
+    const Timestamp needed_from =
+        is_on_rollup ? rollup_->needed_from(rollup_->end_after(time)) : start_ - view_.reach;
     const bool follows = needed_from >= model_.kept_from(std::min(change.promised_at, sighting_.seen_at));
     return std::min(counts(change), follows ? Counts::kYes : Counts::kPerhaps);
   }
 
-  Counts counts_erasure(const Erasure& erasure, Timestamp time) const {
+  Counts counts_erasure(const Erasure& erasure, Timestamp time, std::optional<Timestamp> predecessor) const {
     // No change is computed for a window that has lost records, so it never loses only the stored ones.
-    if (rollup_ == nullptr && !view_.is_ad_hoc && start_ < model_.off_disk_before(erasure.sent_at))
+    if (rollup_ == nullptr && !view_.is_ad_hoc &&
+        start_ - view_.reach < model_.off_disk_before(erasure.sent_at))
       return Counts::kNo;
+    if (predecessor) return counts_for_record(erasure, time, predecessor);
     if (rollup_ == nullptr || !view_.by_meter || rollup_->joins_groups)
       return counts_for_record(erasure, time);
     // A window without records that `before` cuts had no row of the key, and it gets none.
@@ -108,18 +116,50 @@ class Reckoning {
     return choice;
   }
 
-  Choice loads_of(const Key& key, const Ledger::History& history) const {
-    const Choice stored =
+  // As the window's own record, or as the predecessor of its record at `successor`.
+  Choice stored_loads(const Key& key, const Ledger::History& history,
+                      std::optional<Timestamp> successor = {}) const {
+    Choice loads =
         values_of(model_.readings, key, history, [&](const Timing& change) { return counts(change); });
+    for (const Erasure& erasure : model_.erasures()) {
+      if (!erasure.covers(key)) continue;
+      const Counts verdict =
+          successor ? counts_erasure(erasure, *successor, key.time) : counts_erasure(erasure, key.time, {});
+      if (verdict == Counts::kYes) return {.may_lack = true};
+      loads.may_lack |= verdict == Counts::kPerhaps;
+    }
+    return loads;
+  }
+
+  Choice previous_loads(const Key& key) const {
+    Choice found{.may_lack = true};
+    const auto& rows = model_.readings.rows_of(key.id);
+    for (auto earlier = std::make_reverse_iterator(rows.lower_bound(key.time));
+         earlier != rows.rend() && earlier->first >= key.time - view_.reach; ++earlier) {
+      const Choice loads = stored_loads({earlier->first, key.id}, *earlier->second, key.time);
+      for (const int32_t load : loads.values) found.add(load);
+      found.may_lack = loads.may_lack;
+      if (!found.may_lack) break;
+    }
+    return found;
+  }
+
+  Choice loads_of(const Key& key, const Ledger::History& history) const {
+    const Choice stored = stored_loads(key, history);
     Choice loads{.may_lack = stored.may_lack};
-    for (const int32_t load : stored.values) {
+    const auto add = [&](int32_t load) {
       loads.may_lack |= load < view_.load_min;
       if (load >= view_.load_min) loads.add(load);
+    };
+    if (view_.previous == Join::kNone) {
+      std::ranges::for_each(stored.values, add);
+      return loads;
     }
-    for (const Erasure& erasure : model_.erasures()) {
-      const Counts verdict = erasure.covers(key) ? counts_erasure(erasure, key.time) : Counts::kNo;
-      if (verdict == Counts::kYes) return {};
-      loads.may_lack |= verdict == Counts::kPerhaps;
+    const Choice previous = previous_loads(key);
+    loads.may_lack |= previous.may_lack && view_.previous == Join::kInner;
+    for (const int32_t load : stored.values) {
+      for (const int32_t before : previous.values) add(ViewSpec::paired_load(load, before));
+      if (previous.may_lack && view_.previous == Join::kLeft) add(ViewSpec::paired_load(load, std::nullopt));
     }
     return loads;
   }
@@ -160,15 +200,31 @@ class Reckoning {
     return found;
   }
 
-  Choice groups_of(const Key& key) const {
+  Choice joined_to(const Key& key) const {
     Choice found = view_.wiring == Join::kNone ? Choice{{key.id % Scenario::kFeeders}}
                                                : joined({{key.id}}, key.time, model_.wiring, view_.wiring);
     if (view_.districts != Join::kNone) found = joined(found, key.time, model_.districts, view_.districts);
-    Choice groups{.may_lack = found.may_lack};
-    for (const int32_t value : found.values) {
-      const int32_t group = view_.by_meter ? key.id : value;
-      groups.add(view_.joins_groups ? group % 2 : group);
+    return found;
+  }
+
+  static Choice values_of_row(const Choice& loads, const Choice& found) {
+    Choice values{.may_lack = loads.may_lack};
+    for (const int32_t load : loads.values) {
+      for (const int32_t value : found.values) values.add(ViewSpec::row_value(load, value));
     }
+    return values;
+  }
+
+  // A view by meter ignores the value that the record is joined to.
+  int32_t group_of(const Key& key, int32_t joined_value) const {
+    const int32_t own = view_.is_of_rows ? ViewSpec::record_number(key.time, key.id) : key.id;
+    const int32_t group = view_.by_meter ? own : joined_value;
+    return view_.joins_groups ? group % 2 : group;
+  }
+
+  Choice groups_of(const Key& key, const Choice& found) const {
+    Choice groups{.may_lack = found.may_lack};
+    for (const int32_t value : found.values) groups.add(group_of(key, value));
     return groups;
   }
 
@@ -190,15 +246,20 @@ std::string fault_by_query(const Model& model, const Sighting& sighting, const V
                            Version version = {}) {
   std::map<int32_t, Bounds> groups = Reckoning(model, sighting, view, std::move(version)).bounds();
   for (const int32_t group : std::views::keys(sighting.rows)) groups.try_emplace(group);
+  // A group may be left out of a full top if it has no more than this.
+  std::optional<int64_t> least_total;
+  if (sighting.rows.size() == view.rows_max)
+    least_total = std::ranges::min(std::views::values(sighting.rows), {}, &Totals::total).total;
   for (const auto& [group, bounds] : groups) {
     const auto admits = [&](const Totals& row) {
-      return row.count >= view.count_min && row.total % view.total_divisor == 0 &&
+      return sighting.rows.size() <= view.rows_max.value_or(SIZE_MAX) && row.count >= view.count_min &&
+             row.total % view.total_divisor == 0 &&
              bounds.admits(row, view.aggregates != ViewSpec::Aggregates::kSums);
     };
     const auto row = sighting.rows.find(group);
-    if (row != sighting.rows.end()
-            ? admits(row->second)
-            : !sighting.is_whole || bounds.admits_no_row(view.count_min, view.total_divisor))
+    if (row != sighting.rows.end() ? admits(row->second)
+                                   : !sighting.is_whole || bounds.required.total <= least_total ||
+                                         bounds.admits_no_row(view.count_min, view.total_divisor))
       continue;
     return fmt::format("the {} window of {} ending at {}, {} at {} ms, has{}, but group {} must count {}",
                        name_of(sighting.status), view.name, simulation::show(sighting.end),
@@ -271,7 +332,7 @@ void judge(const Model& model, const Sighting& sighting) {
   require(fault.empty(), "{}", fault);
   // A saved window stays as it is once retention has cut into it, whatever changes afterwards.
   if (view.districts == Join::kNone || !sighting.is_whole || sighting.status == window::Status::kIncomplete ||
-      view.start_of(sighting.end) < model.kept_from(sighting.seen_at))
+      view.needed_from(sighting.end) < model.kept_from(sighting.seen_at))
     return;
   require(joins_one_version(model, sighting, view) ||
               (view.new_load_min && joins_one_version(model, sighting, view.replacement())),

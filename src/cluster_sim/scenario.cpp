@@ -54,6 +54,67 @@ void add_stack(sim::Random& random, std::vector<ViewSpec>& views, bool may_join)
   }
 }
 
+// Takes away the grouping of a view that reads the table, and has the views on it group by meter.
+void make_view_of_rows(sim::Random& random, std::vector<ViewSpec>& views, size_t number) {
+  ViewSpec& view = views[number];
+  view.is_of_rows = view.by_meter = true;
+  if (random.chance(0.6)) view.slide = 1s;
+  view.size = view.slide;
+  view.aggregates = Aggregates::kTop;
+  view.count_min = view.total_divisor = 1;
+  for (size_t above = number + 1; above < views.size() && views[above].source; ++above) {
+    views[above].by_meter = true;
+    views[above].is_on_rows = above == number + 1;
+  }
+}
+
+// Has a view that reads the table join the previous record. Many readings are at whole seconds, so with a
+// reach of those, some predecessors are just within it.
+void join_previous(sim::Random& random, std::vector<ViewSpec>& views, size_t number) {
+  const Join join = random.chance(0.5) ? Join::kInner : Join::kLeft;
+  constexpr auto kReaches = std::to_array<Duration>({300ms, 1s, 2s, 2s, 5s, 12s, 40s});
+  const Duration reach = random.pick(kReaches);
+  do {
+    views[number].previous = join;
+    views[number].reach = reach;
+    ++number;
+  } while (number < views.size() && views[number].source);
+}
+
+// So that a few nodes and rows take the paths of many.
+void draw_scale(sim::Random& random, Scenario& scenario) {
+  window::Tuning& tuning = scenario.view_tuning;
+  scenario.has_branches = random.chance(0.3);
+  if (random.chance(0.5)) {
+    scenario.shards_max = 2 << random.below(3);
+    scenario.first_shards = std::max(scenario.shards_max >> random.below(3), 1U);
+  }
+  if (random.chance(0.3)) {
+    tuning.window_bytes_max = 0;
+    tuning.page_rows = 1 + random.below(4);
+    // Every few rows then take a round trip and some jobs.
+    scenario.conditions.latency_max = std::min<Duration>(scenario.conditions.latency_max, 2ms);
+    scenario.conditions.job_delay_max = std::min<Duration>(scenario.conditions.job_delay_max, 2ms);
+  }
+  if (random.chance(0.4)) tuning.small_news_bytes_max = random.below(2000);
+  if (random.chance(0.4)) tuning.unjoined_bytes_max = 0;
+  if (random.chance(0.3)) tuning.copy_bytes_max = size_t{512} << random.below(4);
+  if (random.chance(0.25)) tuning.backlog_bytes_max = tuning.subscribers_bytes_min = 0;
+  if (random.chance(0.25)) tuning.history_bytes_max = random.below(4000);
+  if (!scenario.mild && random.chance(0.15)) tuning.merged_bytes_max = size_t{2048} << random.below(5);
+
+  std::vector<ViewSpec>& views = scenario.views;
+  for (size_t number = 0; number < views.size(); ++number) {
+    ViewSpec& view = views[number];
+    if (view.source || view.is_of_rows) continue;
+    view.counts_distinct = random.chance(0.35);
+    const bool has_views = number + 1 < views.size() && views[number + 1].source;
+    // An erasure leaves a saved top short of rows, once the records of the next best have expired.
+    if (!has_views && !(view.is_rollup && scenario.retention) && random.chance(0.15))
+      view.rows_max = 1 + random.below(4);
+  }
+}
+
 }  // namespace
 
 std::optional<Duration> draw_lateness(sim::Random& random) {
@@ -104,6 +165,18 @@ Scenario::Scenario(sim::Random& random)
   if (random.chance(0.2)) change_logs.open_rows_max = random.below(3);
   if (random.chance(0.2)) view_tuning.snapshots_kept_for = 0s;
   if (random.chance(0.4)) view_tuning.busy_slice_records = 1;
+  for (size_t number = 0; number < views.size(); ++number) {
+    if (!views[number].source && random.chance(0.2)) make_view_of_rows(random, views, number);
+    if (!views[number].source && random.chance(0.3)) join_previous(random, views, number);
+  }
+  // Sets then begin on one shard, and some are widened on the way.
+  if (random.chance(0.8)) view_tuning.few_shards = 1;
+  if (random.chance(0.7)) view_tuning.part_groups_max = 1 + random.below(40);
+  if (random.chance(0.6)) view_tuning.part_bytes_max = size_t{256} << random.below(10);
+  if (random.chance(0.5)) view_tuning.paired_chunk_bytes = 0;
+  if (random.chance(0.5)) view_tuning.rows_per_seek = random.below(3);
+  draw_scale(random, *this);
+  has_lake = random.chance(0.4);
 }
 
 std::vector<std::string> Scenario::table_statements() const {
@@ -142,15 +215,27 @@ Timestamp Scenario::kept_from(Duration elapsed) const {
 
 std::string Scenario::describe() const {
   std::string text = fmt::format(
-      "{} faults{} for {} s, {} nodes, {} feeds at speed {}, {} MiB, replacing after {} s{}{}{}{}\n{}",
+      "{} faults{} for {} s, {} nodes, {} feeds at speed {}, {} MiB, replacing after {} s{}{}{}{}{}\n{}",
       mild ? "mild" : "wild", moves ? " and moves" : "", duration / 1s, nodes, feeds, speed,
       memory_bytes >> 20, replace_after / 1s, corrects ? ", corrections" : "", erases ? ", erasures" : "",
       changes_retention ? ", changing retention" : "", changes_lateness ? ", changing lateness" : "",
-      fmt::join(table_statements(), "\n"));
+      has_lake ? ", a lake" : "", fmt::join(table_statements(), "\n"));
   text += fmt::format(
-      "\n-- change logs keep {} ms and {} open rows an entry, snapshots {} ms; a slice is busy at {}",
+      "\n-- change logs keep {} ms and {} open rows an entry, snapshots {} ms; a slice is busy at {}; "
+      "{} shards are few, and a part has {} groups or {} bytes",
       change_logs.kept_for / 1ms, change_logs.open_rows_max, view_tuning.snapshots_kept_for / 1ms,
-      view_tuning.busy_slice_records);
+      view_tuning.busy_slice_records, view_tuning.few_shards, view_tuning.part_groups_max,
+      view_tuning.part_bytes_max);
+  text += fmt::format("\n-- pairs are linked {} bytes at a time, and a seek counts for {} rows",
+                      view_tuning.paired_chunk_bytes, view_tuning.rows_per_seek);
+  text += fmt::format(
+      "\n-- {} to {} shards{}{}{}; news are small up to {} bytes, a combiner takes {}, and a copy {}",
+      first_shards, shards_max, has_branches ? ", branches" : "",
+      has_pages() ? fmt::format(", pages of {} rows", view_tuning.page_rows) : "",
+      has_spools() ? ", spools" : "", view_tuning.small_news_bytes_max, view_tuning.unjoined_bytes_max,
+      view_tuning.copy_bytes_max);
+  text += fmt::format("\n-- a part may take {} bytes, and its history {}", view_tuning.merged_bytes_max,
+                      view_tuning.history_bytes_max);
   for (const ViewSpec& view : views)
     text += fmt::format("\n{}{}", view.create_statement(), view.new_load_min ? " -- is replaced" : "");
   return text;

@@ -60,6 +60,8 @@ struct Scenario {
   Timestamp event_time(Duration elapsed) const { return kFirstEventTime + elapsed * speed; }
   // At `elapsed`, retention cannot have touched records from here on.
   Timestamp kept_from(Duration elapsed) const;
+  bool has_pages() const { return view_tuning.window_bytes_max == 0; }
+  bool has_spools() const { return view_tuning.backlog_bytes_max == 0; }
   std::string describe() const;
 
   // One node at a time is killed, paused or wholly or partly cut off, and finals must stay on time. Otherwise
@@ -92,10 +94,14 @@ struct Scenario {
   Duration scrub_every = 20s;
   partition::ChangeLogTuning change_logs;
   window::Tuning view_tuning;
+  bool has_branches = false;  // As a large table has, with gatherers, combiners, relays and heads.
+  uint32_t first_shards = 1;  // At least.
+  uint32_t shards_max = 1;    // They are doubled under faults until there are so many.
   sim::Conditions conditions;
   std::vector<ViewSpec> views;
   size_t first_views = 1;  // So many exist from the start. The others are created under faults.
   std::optional<size_t> published;
+  bool has_lake = false;
 };
 
 }  // namespace millrace::simulation

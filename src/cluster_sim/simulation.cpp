@@ -9,6 +9,7 @@
 #include "cluster_sim/eraser.h"
 #include "cluster_sim/faults.h"
 #include "cluster_sim/feeds.h"
+#include "cluster_sim/lake.h"
 #include "cluster_sim/leap.h"
 #include "cluster_sim/long_writes.h"
 #include "cluster_sim/loss.h"
@@ -40,6 +41,7 @@ class Run {
       if (ledger->table().is_dimension || stage_.scenario.corrects) correctors_.emplace_back(stage_, *ledger);
     }
     if (stage_.scenario.published) publications_.emplace(stage_);
+    if (stage_.scenario.has_lake) lake_.emplace(stage_);
   }
 
   // The processes hold tasks that refer to the clients, so they end first.
@@ -58,7 +60,7 @@ class Run {
       if (backups_ && !backups_->restores_beside()) {
         backups_->restore_in_place(last_end_ + kLongestWindow);
       } else if (stage_.random.chance(kLossChance)) {
-        suffer_loss(stage_, last_end_ + kLongestWindow, publications_);
+        suffer_loss(stage_, last_end_ + kLongestWindow, std::bind_front(&Run::outdated_copy, this));
       } else if (stage_.random.chance(kLeapChance)) {
         suffer_leap(stage_, last_end_ + kLongestWindow);
       }
@@ -83,8 +85,12 @@ class Run {
     const auto first_views = std::span(stage_.scenario.views).first(stage_.scenario.first_views);
     for (const ViewSpec& view : first_views) statements.push_back(view.create_statement());
     if (publications_) std::ranges::copy(publications_->create_statements(), std::back_inserter(statements));
+    if (lake_) statements.push_back(lake_->create_statement());
     for (const std::string& statement : statements)
       stage_.world.run(run_sql(*stage_.nodes.node(0), statement));
+    or_throw(stage_.world.run(stage_.nodes.node(0)->catalog.change(
+        catalog::AddShards{Scenario::kTable, stage_.scenario.first_shards})));
+    if (lake_) lake_->note_created();
     for (const ViewSpec& view : first_views) stage_.model.note_created(view.name);
     for (Corrector& corrector : correctors_) stage_.world.run(corrector.load(0));
     if (stage_.scenario.retention) retention_watcher_.emplace(stage_);
@@ -137,9 +143,7 @@ class Run {
     }
     for (const Subscriber& subscriber : subscribers_)
       await_last_word(kChangeDelayMax, [&] { return subscriber.outdated(stage_.model.now(), true); });
-    if (publications_)
-      await_last_word(kChangeDelayMax,
-                      [&] { return publications_->outdated(stage_.model.now(), last_end_); });
+    await_last_word(kChangeDelayMax, [&] { return outdated_copy(last_end_); });
     read_somewhere(
         [&](size_t at) { return sql_.aggregate(at, std::max(all.begin, stage_.model.kept_from())); });
     read_somewhere([&](size_t at) { return column_adder_.read_back(at); });
@@ -148,7 +152,7 @@ class Run {
       read_somewhere([&](size_t at) { return eraser_.check_purge(at, erased_by); }, kSaversPatience);
     for (const ViewSpec& view : stage_.scenario.views) {
       read_somewhere([&](size_t at) { return sql_.read_view(at, view, all); });
-      if (view.aggregates == ViewSpec::Aggregates::kMany)
+      if (view.aggregates == ViewSpec::Aggregates::kMany && !view.rows_max)
         read_somewhere([&](size_t at) { return sql_.recompute_view(at, view); });
     }
     read_restored();
@@ -161,6 +165,12 @@ class Run {
     read_somewhere([&](size_t at) { return sql_.scan(at, std::max(all.begin, stage_.model.kept_from())); });
     read_restored();
     judge_sightings();
+  }
+
+  // Empty if every destination has all that is known of the time before `through`.
+  std::string outdated_copy(Timestamp through) const {
+    const std::string fault = publications_ ? publications_->outdated(stage_.model.now(), through) : "";
+    return fault.empty() && lake_ ? lake_->outdated(stage_.model.now(), through) : fault;
   }
 
   void judge_sightings() const {
@@ -219,6 +229,7 @@ class Run {
       eraser_.tick();
       alterer_.tick();
       if (publications_) publications_->tick();
+      if (lake_) lake_->tick();
       if (stage_.scenario.retention) retention_changer_.tick();
       for (Subscriber& subscriber : subscribers_) subscriber.tick();
       const auto watch = [&] {
@@ -244,6 +255,7 @@ class Run {
   Alterer alterer_{stage_};
   std::optional<RetentionWatcher> retention_watcher_;
   std::optional<Publications> publications_;
+  std::optional<Lake> lake_;
   RetentionChanger retention_changer_{stage_};
   std::list<Subscriber> subscribers_;
   std::optional<Faults> faults_;

@@ -110,15 +110,32 @@ Task<bool> SqlClients::aggregate(size_t at, Timestamp from) {
   co_return true;
 }
 
+// A read that begins now must show the windows that end by this. Later ones may be open, and not shown yet.
+Timestamp SqlClients::shown_through(const ViewSpec& view) const {
+  const auto last_of = [](const auto& watermarks) {
+    return watermarks.empty() ? Scenario::kBeforeAllWindows : watermarks.rbegin()->first;
+  };
+  const Timestamp stated = last_of(stage_.watermarks);
+  if (!stage_.has_begun_long_write) return stated;
+  // It may hold the watermark behind what the feeds have stated.
+  const Timestamp reached =
+      std::max(last_of(stage_.told_watermarks),
+               stage_.model.readings.newest_time().value_or(Scenario::kBeforeAllWindows));
+  return std::min(stated, view.end_after(std::max(reached, Scenario::kBeforeAllWindows)));
+}
+
 Task<bool> SqlClients::read_view(size_t at, const ViewSpec& view, TimeRange ends) {
-  const Timestamp passed = stage_.watermarks.empty() ? kBeginningOfTime : stage_.watermarks.rbegin()->first;
+  const Timestamp passed = shown_through(view);
   const Moment began = stage_.model.now();
   // With a condition on groups, saved windows are read though the mergers hold them too.
   const std::string_view of_all_groups = at % 2 == 0 ? " AND g >= -1" : "";
-  const auto answer =
-      co_await attempt_sql(stage_, at,
-                           fmt::format("SELECT * FROM {} WHERE window_end >= {} AND window_end < {}{}",
-                                       view.name, literal(ends.begin), literal(ends.end), of_all_groups));
+  // Without window_status, a view of rows is read from the table.
+  const bool is_direct = view.is_of_rows && !stage_.scenario.retention && at % 3 == 1;
+  const auto answer = co_await attempt_sql(
+      stage_, at,
+      fmt::format("SELECT {} FROM {} WHERE window_end >= {} AND window_end < {}{}",
+                  is_direct ? "window_start, window_end, g, n, total, top, 'provisional'" : "*", view.name,
+                  literal(ends.begin), literal(ends.end), of_all_groups));
   if (!answer) co_return false;
 
   // A window without rows must have none that were saved. One that is only provisional may not be shown yet.
@@ -142,11 +159,13 @@ Task<bool> SqlClients::read_view(size_t at, const ViewSpec& view, TimeRange ends
   });
   for (auto& [end, sighting] : windows) sightings_.push_back(std::move(sighting));
   ++stage_.counters["view_reads_checked"];
+  if (view.reach > 0s) ++stage_.counters["previous_view_reads_checked"];
+  if (view.is_of_rows) ++stage_.counters["row_view_reads_checked"];
   co_return true;
 }
 
 Task<bool> SqlClients::recompute_view(size_t at, const ViewSpec& view) {
-  const auto rows_of = [from = literal(std::max(stage_.model.kept_from() + 10s,
+  const auto rows_of = [from = literal(std::max(stage_.model.kept_from() + view.reach + 10s,
                                                 Scenario::kBeforeAllWindows))](const std::string& source) {
     return fmt::format(
         "SELECT concat_ws(' ', window_end, g, n, total, top, low, kinds, latest, note) AS line FROM {} AS w "
@@ -155,11 +174,16 @@ Task<bool> SqlClients::recompute_view(size_t at, const ViewSpec& view) {
   };
   const std::string query =
       stage_.model.replacements.contains(view.name) ? view.replacement().query() : view.query();
+  // Pairing sorts the records. A tiny node gives a query under 1 MiB, which one batch in each operator can
+  // fill.
+  const bool may_lack_memory = view.reach > 0s && stage_.scenario.memory_bytes <= 8 << 20;
   const auto answer = co_await attempt_sql(
       stage_, at,
       fmt::format("SELECT line FROM ({} UNION ALL {}) AS lines GROUP BY 1 HAVING count(*) <> 2",
-                  rows_of(view.name), rows_of("(" + query + ")")));
+                  rows_of(view.name), rows_of("(" + query + ")")),
+      may_lack_memory ? sqlstate::kOutOfMemory : std::string_view());
   if (!answer) co_return false;
+  if (answer->is_refused) ++stage_.counters["recomputations_short_of_memory"];
   for (const Batch& batch : answer->batches) {
     if (batch.rows > 0)
       stage_.fail(fmt::format("{} and its query differ in {}", view.name, batch.columns[0].string(0)));
@@ -178,8 +202,13 @@ Task<> SqlClients::create_view(size_t at, size_t view) {
 
 Task<> SqlClients::churn_schema(size_t at) {
   const auto join = stage_.scenario.has_dimensions ? ViewSpec::Join::kLeft : ViewSpec::Join::kNone;
-  const std::array<std::string, 5> statements = {
-      fmt::format("ALTER TABLE readings ADD COLUMN IF NOT EXISTS added{} text", stage_.random.below(3)),
+  constexpr std::array kAdded = {"added0 text", "added1 time", "added2 bytea"};
+  const size_t added = stage_.random.below(kAdded.size()), dropped = stage_.random.below(kAdded.size());
+  const std::string add = fmt::format("ALTER TABLE readings ADD COLUMN IF NOT EXISTS {}", kAdded[added]);
+  const std::string drop = fmt::format("ALTER TABLE readings DROP COLUMN IF EXISTS added{}", dropped);
+  const std::array<std::string, 6> statements = {
+      add,
+      drop,
       "CREATE TABLE IF NOT EXISTS spare (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts', partitions = "
       "1)",
       "DROP TABLE IF EXISTS spare",
@@ -187,7 +216,14 @@ Task<> SqlClients::churn_schema(size_t at) {
       "DROP MATERIALIZED VIEW IF EXISTS passing",
   };
   stage_.on_cue(Stage::Cue::kChangingSchema);
-  co_await attempt_sql(stage_, at, stage_.random.pick(statements));
+  const std::string sql = stage_.random.pick(statements);
+  if (sql == drop) may_be_dropped_.insert(dropped);
+  // A table with a lake cannot use the name of a dropped column again.
+  const bool may_be_refused = sql == add && stage_.scenario.has_lake;
+  const auto answer =
+      co_await attempt_sql(stage_, at, sql, may_be_refused ? sqlstate::kHasDependents : std::string_view());
+  if (answer && answer->is_refused && !may_be_dropped_.contains(added))
+    stage_.fail(fmt::format("{} was refused, though no column of that name was dropped", sql));
 }
 
 // Once a run, and repeated until it is known to have happened.

@@ -2,6 +2,8 @@
 // node.
 #pragma once
 
+#include <set>
+
 #include "cluster_sim/results.h"
 #include "cluster_sim/stage.h"
 
@@ -19,6 +21,7 @@ class SqlClients {
   Task<bool> scan_dimension(size_t at, Ledger& dimension);
   // Likewise for each meter's totals, which summaries can give.
   Task<bool> aggregate(size_t at, Timestamp from);
+  Timestamp shown_through(const ViewSpec& view) const;
   Task<bool> read_view(size_t at, const ViewSpec& view, TimeRange ends);
   // Compares all its columns with what its query gives ad hoc, while nothing changes.
   Task<bool> recompute_view(size_t at, const ViewSpec& view);
@@ -34,6 +37,7 @@ class SqlClients {
 
   Stage& stage_;
   std::vector<bool> created_;
+  std::set<size_t> may_be_dropped_;  // The added columns for which a DROP COLUMN was sent.
   std::optional<TimeRange> restating_;
   bool restated_ = false;
   std::vector<Sighting> sightings_;

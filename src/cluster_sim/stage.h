@@ -42,6 +42,9 @@ struct Stage {
 
   // Fails the run, unless a fault explains the error.
   void judge_error(std::string_view what, const Error& error, Duration sent_at) {
+    // An open window's pages wait on disk, which may be full.
+    if (scenario.has_pages() && !scenario.mild && error.is(SpillSpace::kDiskFull) && was_disturbed(sent_at))
+      return;
     // A node that is cut off from the catalog may not know of a view yet.
     const bool is_of_faults = error.is(sqlstate::kUnavailable) || error.is(sqlstate::kUndefinedTable) ||
                               (!scenario.mild && (error.is(sqlstate::kIo) || error.is(sqlstate::kDamaged)));
@@ -72,7 +75,10 @@ struct Stage {
   Deployment nodes{world, scenario};
   Operator operators{world, nodes};
 
+  bool has_begun_long_write = false;
   std::function<void(Cue)> on_cue = [](Cue) {};
+  // A VACUUM of `readings` that began then has returned.
+  std::function<void(Moment)> on_vacuumed = [](Moment) {};
   // Has every node read the latest records now.
   std::function<void()> read_everywhere = [] {};
   // Where the last client settled, and where the first view was last merged.
@@ -80,7 +86,9 @@ struct Stage {
   Address merger;
   // When each node was last under a fault, if it is not now.
   std::vector<std::optional<Duration>> sound_since{scenario.nodes, Duration::zero()};
-  // The least progress that all feeds have recorded, by when they had.
+  std::set<size_t> deafened;  // The nodes whose latest fault let them send, but not hear.
+  // The least progress that all feeds have recorded, by when they had, or else by when a write on a deaf node
+  // stopped holding it back.
   std::map<Timestamp, Duration> watermarks;
   // A running write can keep the watermark behind that progress. This has each watermark at which one did,
   // and when a subscriber was last told so.

@@ -50,6 +50,9 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
   if (seat != seat_.number()) co_return;
   sim::Machine& machine = stage_.nodes.machine(at);
   window::SubscribeRequest request{.views = {view}, .emit = emit_, .from = kBeforeAllWindows};
+  request.json = request.deflates = seat % 4 == 1;
+  // It hides nothing, but the node must then learn from the change logs which windows to send.
+  if (seat % 3 == 2) request.policies[view->id] = expr::boolean(true);
   if (cursor_.empty()) {
     latest_.clear();
     passed_by_.reset();
@@ -64,14 +67,20 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
   sent_through_ = cursor_.empty() ? kBeginningOfTime : window::Cursor::parse(cursor_).through;
   reading_on_ = at;
   const Duration subscribed_at = reading_since_ = stage_.world.elapsed();
-  Duration stalled_for{};  // Just before the present read.
+  Duration stalled_for{};                   // Just before the present read.
+  std::optional<Duration> window_begun_at;  // If some of its parts are yet to come.
   try {
     const auto subscription = node.windows.subscribe(std::move(request));
     while (seat == seat_.number()) {
       const std::vector<window::EventPtr> events = co_await subscription->next();
       if (seat != seat_.number() || !machine.running()) co_return;
       if (cursor_.empty()) began_at_ = stage_.model.now();
-      for (const window::EventPtr& event : events) stage_.check([&] { take(*event); });
+      for (const window::EventPtr& event : events) {
+        if (event->type == window::Event::Type::kWindow)
+          window_begun_at =
+              event->more ? std::optional(window_begun_at.value_or(stage_.world.elapsed())) : std::nullopt;
+        stage_.check([&] { take(*event); });
+      }
       stalled_for = 0s;
       if (!dawdles_ || stage_.healed || !stage_.random.chance(0.05)) continue;
       ++stage_.counters["subscribers_stalled"];
@@ -92,6 +101,20 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
       if (stalled_for < 5s && !may_have_lagged)
         stage_.fail("VACUUM has ended a subscriber that kept reading");
       ++stage_.counters["subscriptions_ended_by_vacuum"];
+      co_return seat_.leave();
+    }
+    if (stage_.scenario.has_spools() && error.is(sqlstate::kOutOfMemory) && stalled_for > 0s) {
+      ++stage_.counters["subscribers_evicted"];
+      co_return seat_.leave();
+    }
+    // Amid faults, the rest of a window that comes in pages may not be had in time.
+    if (error.is(sqlstate::kUnavailable) && window_begun_at && stage_.was_disturbed(*window_begun_at)) {
+      ++stage_.counters["subscriptions_ended_between_pages"];
+      co_return seat_.leave();
+    }
+    if (error.is(sqlstate::kUnavailable) && error.message().starts_with("the node's disk has lost") &&
+        !stage_.scenario.mild && stage_.was_disturbed(stage_.world.elapsed())) {
+      ++stage_.counters["subscriptions_ended_by_a_disk"];
       co_return seat_.leave();
     }
     if (!error.is("72000") || final_through_ - view_.size >= stage_.model.shown_from(view_, kNever))
@@ -221,6 +244,8 @@ void Subscriber::pass_through(Timestamp through) {
 // Promise 3, for a subscriber that has been reading on a sound node ever since the watermark passed.
 void Subscriber::check_timeliness() const {
   if (!stage_.scenario.mild || !reading_on_ || !stage_.sound_since[*reading_on_]) return;
+  // With a round trip for every few records, its past or a burst takes longer than that.
+  if (stage_.scenario.has_pages() && (view_.is_of_rows || view_.is_on_rows)) return;
   const Duration since = std::max(reading_since_, *stage_.sound_since[*reading_on_]);
   const Timestamp next_end = view_.end_after(std::max(final_through_, Scenario::kFirstEventTime));
   const auto passed = stage_.watermarks.lower_bound(next_end);

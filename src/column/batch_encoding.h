@@ -1,4 +1,4 @@
-// Batch::encode() with a choice of effort. Batch::decode() reads either.
+// Column::encode() and Batch::encode() with a choice of effort. Their decode() reads either.
 #pragma once
 
 #include "column/column.h"
@@ -6,6 +6,7 @@
 
 namespace millrace {
 
+void encode_column(const Column& column, Effort effort, Buffer& out);
 void encode_batch(const Batch& batch, Effort effort, Buffer& out);
 
 }  // namespace millrace

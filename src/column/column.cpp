@@ -112,9 +112,11 @@ size_t Column::memory_bytes() const {
   return values.size() + nulls.size() + strings.offsets.size() + strings.chars.size();
 }
 
-void Column::encode(Buffer& out) const {
-  out.put(static_cast<uint32_t>(size()));
-  encode_typed(*this, Effort::kQuick, out);
+void Column::encode(Buffer& out) const { encode_column(*this, Effort::kQuick, out); }
+
+void encode_column(const Column& column, Effort effort, Buffer& out) {
+  out.put(static_cast<uint32_t>(column.size()));
+  encode_typed(column, effort, out);
 }
 
 Column Column::decode(Reader& in) {

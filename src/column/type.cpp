@@ -19,7 +19,8 @@ std::string Type::name() const {
                                          "date",
                                          "interval",
                                          "bytea",
-                                         "timestamp without time zone"};
+                                         "timestamp without time zone",
+                                         "time without time zone"};
   if (id == TypeId::kNumeric && precision != 0) return fmt::format("numeric({},{})", precision, scale);
   return std::string(kNames[static_cast<size_t>(id)]);
 }

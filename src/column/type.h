@@ -26,8 +26,9 @@ enum class TypeId : uint8_t {
   kJsonb,           // string, as PostgreSQL prints jsonb
   kDate,            // int32_t, days since the Unix epoch
   kInterval,        // Int128, holding an Interval
-  kBytes,           // string; for internal states
+  kBytes,           // string, of any bytes: bytea, and internal states
   kLocalTimestamp,  // int64_t, microseconds since 1970 in no particular zone
+  kTimeOfDay,       // int64_t, microseconds since midnight, up to and including 24:00:00
 };
 
 // A string is a uint32_t code, which selects one of the column's Strings.
@@ -57,6 +58,7 @@ struct Type {
       case TypeId::kBigint:
       case TypeId::kTimestamp:
       case TypeId::kLocalTimestamp:
+      case TypeId::kTimeOfDay:
         return Layout::kInt64;
       case TypeId::kNumeric:
         if (precision == 0) return Layout::kString;
@@ -82,7 +84,7 @@ struct Type {
   std::string name() const;
 
   // False for what only damaged or foreign bytes can hold.
-  bool valid() const { return id <= TypeId::kLocalTimestamp && precision <= 38; }
+  bool valid() const { return id <= TypeId::kTimeOfDay && precision <= 38; }
 
   auto operator<=>(const Type&) const = default;
 };

@@ -6,9 +6,11 @@
 #include <list>
 
 #include "base/finalized.h"
+#include "catalog/model/lakes.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
 #include "catalog/replication/receipts.h"
+#include "erasure/lakes.h"
 #include "erasure/protocol.h"
 #include "format/print.h"
 #include "lsm/rows/keys.h"
@@ -45,6 +47,7 @@ struct Found {
   uint64_t rows = 0;
   Timestamp before = kBeginningOfTime;
   Positions last_rules;
+  std::set<std::string> causes_of_parts;
 };
 
 // Sends each partition an Action with its keys, and then `others`. Saved windows and invalid rows are not
@@ -74,6 +77,7 @@ Task<Found> send_keys(Context context, const TableDef& table, Erase all, auto...
               context.router, ErasureCommand{table.id, partition, Action{std::move(some), others...}});
           found.earliest = std::min(found.earliest, answer.earliest);
           found.rows += answer.rows;
+          found.causes_of_parts.insert(answer.causes_of_parts.begin(), answer.causes_of_parts.end());
           found.before = std::max(found.before, answer.found_before);
           found.last_rules[{table.id, partition}] = answer.progress.last_rule;
         }
@@ -113,6 +117,8 @@ class Erasure {
     if (invalid_rows_ > 0)
       warnings_.push_back(
           fmt::format("invalid rows that have or mention an erased key were erased too: {}", invalid_rows_));
+    std::ranges::move(co_await warnings_of_lakes(context_, table_->id, erase_.before),
+                      std::back_inserter(warnings_));
     if (table_->valid_from) co_await follow_in_joins(records.earliest);
     if (state_->views.has_any_of(table_->id)) co_await finish_in_views(records.earliest);
     co_await tell_nodes();
@@ -132,8 +138,8 @@ class Erasure {
   }
 
   template <class Action>
-  Task<Found> erase_in(const TableDef& table, Erase erase) {
-    Found found = co_await send_keys<Action>(context_, table, std::move(erase));
+  Task<Found> erase_in(const TableDef& table, Erase erase, auto... others) {
+    Found found = co_await send_keys<Action>(context_, table, std::move(erase), others...);
     for (const auto& [group, rule] : found.last_rules) last_rules_[group] = rule;
     co_return found;
   }
@@ -153,8 +159,21 @@ class Erasure {
   Task<> erase_invalid() {
     std::vector<partition::TablePtr> tables = colocated_with(*state_, table_->id);
     tables.push_back(table_);
-    for (const partition::TablePtr& table : tables)
-      invalid_rows_ += (co_await erase_in<ErasureCommand::EraseInvalid>(*table, erase_)).rows;
+    for (const partition::TablePtr& table : tables) {
+      const std::set<std::string> causes = co_await erase_invalid_in(*table, is_finalized(), {});
+      if (causes.empty()) continue;
+      co_await erase_invalid_in(*table, true, causes);
+      co_await erase_invalid_in(*table, false, {});
+    }
+  }
+
+  // The arguments and the result are as in ErasureCommand::EraseInvalid.
+  Task<std::set<std::string>> erase_invalid_in(const TableDef& table, bool spares_parts,
+                                               std::set<std::string> causes_of_parts) {
+    Found found = co_await erase_in<ErasureCommand::EraseInvalid>(table, erase_, Since<8>(), spares_parts,
+                                                                  std::move(causes_of_parts));
+    invalid_rows_ += found.rows;
+    co_return std::move(found.causes_of_parts);
   }
 
   // The views that join a small dimension follow its erasure as they do a DELETE.
@@ -196,7 +215,7 @@ class Erasure {
 
   bool is_published() const {
     return std::ranges::any_of(state_->publications, [&](const auto& entry) {
-      return state_->views.find(entry.second->view)->table == table_->id;
+      return catalog::table_of(*state_, *entry.second) == table_->id;
     });
   }
 
@@ -237,7 +256,7 @@ class Erasure {
   // A total follows its source for as long as that has the windows, whether or not the records have expired.
   Task<> judge_total(const Rollup& rollup) {
     const auto& [view, saved_in] = rollup;
-    const Timestamp expired_before = std::min(restated_from_, erase_.before);
+    const Timestamp expired_before = std::min(view->whole_from(restated_from_), erase_.before);
     if (expired_before <= window::kUsableTime.begin || !window::is_total(*state_, *view)) co_return;
     const Timestamp computable_from = co_await first_computable_start(*view);
     Timestamp from = computable_from;
@@ -278,7 +297,7 @@ class Erasure {
   // The keys' rows are blanked in the saved windows that end before this.
   Timestamp end_of_blanked(const catalog::ViewDef& view) const {
     const window::Windows windows(window::window_of(view.plan));
-    return std::min(erase_.before + 1us, window::first_whole_end(windows, restated_from_));
+    return std::min(erase_.before + 1us, window::first_whole_end(windows, view.whole_from(restated_from_)));
   }
 
   // Whether retention has stood still.
@@ -315,7 +334,8 @@ class Erasure {
     judge_by((co_await partition::read_clock(router_, table_->id)).marks);
     if (restated_from_ == judged_by) co_return;
     for (const auto& [view, saved_in] : rollups_of(*state_, table_->id)) {
-      if (!window::is_empty(cut_ends(*view, marks_.retained_from()))) unchanged_.insert(view->name);
+      if (!window::is_empty(cut_ends(*view, view->whole_from(marks_.retained_from()))))
+        unchanged_.insert(view->name);
     }
     co_await step([this] { return follow_in_views(); });
   }
@@ -335,7 +355,7 @@ class Erasure {
   // The view's windows that start from this time on can be computed. It keeps that so.
   Task<Timestamp> hold_input(const catalog::ViewDef& view) {
     const catalog::Views::Ptr source = state_->views.find(view.source);
-    if (!source) co_return marks_.retained_from();
+    if (!source) co_return view.whole_from(marks_.retained_from());
     const Timestamp computed_from = co_await hold_input(*source);
     const partition::RollupMark* rollup = marks_.rollups.of_view(source->plan_id());
     if (rollup == nullptr) co_return computed_from;
@@ -357,7 +377,7 @@ class Erasure {
   Task<> check_cut(const Rollup& rollup) {
     const auto& [view, saved_in] = rollup;
     const std::optional<Rows> columns = window::saved_columns_of_hash_key(*state_, *view);
-    const TimeRange without_records = cut_ends(*view, marks_.retained_from());
+    const TimeRange without_records = cut_ends(*view, view->whole_from(marks_.retained_from()));
     if (!columns || window::is_empty(without_records) || without_records.begin > marks_.seal()) co_return;
     const TimeRange ends = cut_ends(*view, co_await hold_input(*view));
     if (ends != without_records) note_recomputed(*view);
@@ -404,6 +424,8 @@ class Erasure {
       co_await for_each_index(context_.runtime(), rollups.size(), kPartitionsAtOnce, [&](size_t i) -> Task<> {
         const Timestamp first = co_await blank(rollups[i]);
         erased.begin = std::min(erased.begin, first);
+        erased.end =
+            std::max(erased.end, std::min(rollups[i].view->whole_from(restated_from_), erase_.before));
       });
       std::ignore = co_await context_.catalog.sync();
       state_ = context_.catalog.state();
@@ -419,7 +441,7 @@ class Erasure {
     const window::Windows windows(window::window_of(view->plan));
     const std::optional<Rows> columns = window::saved_columns_of_hash_key(*state_, *view);
     if (columns) {
-      is_cutting_ |= !window::is_empty(cut_ends(*view, restated_from_));
+      is_cutting_ |= !window::is_empty(cut_ends(*view, view->whole_from(restated_from_)));
       if (saved_in->rollup->had_pages)
         co_await window::await_rewriting(router_, context_.catalog, saved_in->id, {});
       co_await erase_in<Erase>(*saved_in, of_saved(*columns, end_of_blanked(*view)));
@@ -427,7 +449,12 @@ class Erasure {
     const Timestamp end = co_await window::first_saved_end(router_, saved_in->id);
     const Timestamp start = end == kEndOfTime ? end : windows.last_ending_by(end).begin;
     const Timestamp lowered_from = lowered_from_.contains(view->id) ? lowered_from_[view->id] : kEndOfTime;
-    if (!columns && start < std::min({restated_from_, erase_.before, lowered_from}))
+    const Timestamp fixed_before =
+        std::min(view->whole_from(restated_from_), view->whole_from(erase_.before));
+    if (!columns && start < std::min(fixed_before, lowered_from)) unchanged_.insert(view->name);
+    // A row that stays may have had an erased record for a predecessor.
+    if (view->reach > 0us && erase_.before < window::kUsableTime.end &&
+        std::max(start, windows.first_ending_after(erase_.before).begin) < fixed_before)
       unchanged_.insert(view->name);
     co_return columns ? start : kEndOfTime;
   }

@@ -2,7 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/model/row_security.h"
 #include "catalog/replication/receipts.h"
+#include "erasure/lakes.h"
 #include "erasure/vacuum.h"
 #include "lsm/rows/erasures.h"
 
@@ -19,7 +21,8 @@ enum Listed : uint8_t { kTable, kPartition, kKeyHash, kBefore, kErasedAt, kState
 struct TableRules {
   std::string name;
   std::vector<std::optional<ErasureCommand::Answer>> partitions;
-  std::string waiting_for;
+  std::vector<std::string> awaited_nodes;
+  std::vector<std::string> awaited_lakes;
   // An erasure also has rules in the table's other partitions, its dimensions and its roll-ups. The oldest of
   // all those that await a sweep, and a purge.
   Timestamp hidden_since = kEndOfTime;
@@ -58,8 +61,8 @@ Task<TableRules> read_rules(Context context, partition::TablePtr table) {
     }
   });
   if (!question.purged.empty() || std::min(rules.hidden_since, rules.purging_since) < kEndOfTime)
-    rules.waiting_for =
-        fmt::format("{}", fmt::join(co_await awaited_nodes(context, std::move(question)), ","));
+    rules.awaited_nodes = co_await awaited_nodes(context, std::move(question));
+  if (rules.purging_since < kEndOfTime) rules.awaited_lakes = co_await lakes_behind(context, {table->id, 0});
   co_return rules;
 }
 
@@ -75,6 +78,9 @@ void add_rules(const TableRules& table, int32_t partition, BatchBuilder& rows) {
     for (const Listed column : {kKeyHash, kBefore, kErasedAt}) rows[column].add_null();
     return add("unavailable", "");
   }
+  std::vector<std::string> awaited = table.awaited_nodes;
+  std::ranges::copy(table.awaited_lakes, std::back_inserter(awaited));
+  const std::string waiting_for = fmt::format("{}", fmt::join(awaited, ","));
   const partition::ErasureProgress& progress = answer->progress;
   const Batch& receipts = answer->receipts;
   for (size_t row = 0; row < receipts.rows; ++row) {
@@ -83,11 +89,11 @@ void add_rules(const TableRules& table, int32_t partition, BatchBuilder& rows) {
     rows[kBefore].add(micros(rule.times.end));
     rows[kErasedAt].add(micros(rule.made_at));
     if (rule.position > progress.last_sweep || rule.made_at >= table.hidden_since) {
-      add("hidden", table.waiting_for);
+      add("hidden", waiting_for);
     } else {
       const bool is_purged = rule.position <= progress.purged_through && rule.made_at < table.purging_since &&
-                             table.waiting_for.empty();
-      add(is_purged ? "purged" : "purging", table.waiting_for);
+                             table.awaited_nodes.empty();
+      is_purged ? add("purged", "") : add("purging", waiting_for);
     }
   }
 }
@@ -107,7 +113,8 @@ Task<Batch> list_erasures(Context context, std::string user) {
   const std::shared_ptr<const catalog::State> state = context.catalog.state();
   std::vector<partition::TablePtr> tables;
   for (const auto& [name, table] : state->tables) {
-    if (catalog::keeps_receipts(*table) && state->allows(user, Right::kAdmin, table->id))
+    if (catalog::keeps_receipts(*table) && state->allows(user, Right::kAdmin, table->id) &&
+        !catalog::is_restricted(*state, user, table->id))
       tables.push_back(table);
   }
   std::vector<TableRules> all(tables.size());

@@ -1,5 +1,7 @@
 #include "erasure/vacuum.h"
 
+#include "catalog/model/lakes.h"
+#include "erasure/lakes.h"
 #include "erasure/protocol.h"
 #include "partition/clock/client.h"
 #include "partition/routing/protocol.h"
@@ -52,6 +54,7 @@ class Vacuum {
     if (context_.catalog.state()->views.has_any_of(purge_.table)) purge_.restated = co_await restate();
     co_await compact(rollups);
     while (!co_await purge_nodes()) co_await sleep(context_.runtime(), kPollPause);
+    co_await purge_lakes();
     const std::vector<Sweeps::value_type> all(purge_.sweeps.begin(), purge_.sweeps.end());
     co_await for_each_index(context_.runtime(), all.size(), kPartitionsAtOnce, [&](size_t i) -> Task<> {
       const auto& [group, sweep] = all[i];
@@ -68,6 +71,15 @@ class Vacuum {
       co_await command(ErasureCommand::NotePurged{through, began_at});
     });
     ++context_.runtime().metrics()["vacuums_total"];
+  }
+
+  // It comes after the nodes, whose bytes need not wait for a store. They have also brought this node's
+  // catalog up to date, so any lake that it lacks began after the erasures.
+  Task<> purge_lakes() {
+    if (catalog::lakes_of(*context_.catalog.state(), purge_.table).empty()) co_return;
+    const FlushLakes request{purge_.table, purge_.restated != 0 ? purge_.restated : co_await restate()};
+    while (!(co_await lakes_behind(context_, request)).empty())
+      co_await sleep(context_.runtime(), kPollPause);
   }
 
   // Their panes and their replaced saved rows may have the dimension's erased values.

@@ -4,6 +4,7 @@
 #include "expr/resolve.h"
 #include "expr/rewrite.h"
 #include "expr/runners_up.h"
+#include "expr/states/carried_strings.h"
 #include "expr/states/cells.h"
 #include "expr/unprinted.h"
 
@@ -48,6 +49,7 @@ std::unique_ptr<Cells> make_cells(const State& state) {
     return is_integer ? make_distinct_integers(state) : make_distinct(state);
   }
   if (is_runners_up(state)) return make_runners_up(state);
+  if (carries_strings(state)) return make_carried_strings(state);
   switch (state.kind) {
     using enum State::Kind;
     case kCount:

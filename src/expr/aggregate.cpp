@@ -8,6 +8,7 @@
 #include "expr/resolve.h"
 #include "expr/rewrite.h"
 #include "expr/runners_up.h"
+#include "expr/states/carried_strings.h"
 #include "expr/states/cells.h"
 #include "expr/states/champions.h"
 
@@ -176,15 +177,16 @@ class Planner {
 
   Expr approx_percentile() {
     if (call_.args.size() != 2) refuse();
-    return call("quantile of",
-                {state(Kind::kQuantileSketch, {as_double(call_.args[0])}), fraction(call_.args[1])});
+    return fold(
+        make_call("quantile of", kDouble,
+                  {state(Kind::kQuantileSketch, {as_double(call_.args[0])}), fraction(call_.args[1])}));
   }
 
   template <Kind kKind>
   Expr percentile() {
     if (call_.args.size() != 1 || call_.order.size() != 1 || call_.distinct) refuse();
     Expr value = call_.order[0];
-    if (kKind == Kind::kPercentileCont && value.type == kInterval) {
+    if (kKind == Kind::kPercentileCont && converts_implicitly(value.type, kInterval)) {
       throw Error(sqlstate::kUnsupported, "percentile_cont of intervals is not supported");
     }
     value = kKind == Kind::kPercentileCont ? as_double(value) : convert(value, value.type);
@@ -192,9 +194,10 @@ class Planner {
   }
 
   Expr string_agg() {
-    const auto is_text = [](const Expr& value) { return value.type == kText; };
-    if (call_.args.size() != 2 || !std::ranges::all_of(call_.args, is_text)) refuse();
-    std::vector inputs{convert(call_.args[0], kText), convert(call_.args[1], kText), boolean(false)};
+    const Type type = std::ranges::count(call_.args, kBytes, &Expr::type) > 0 ? kBytes : kText;
+    const auto fits = [type](const Expr& value) { return value.untyped || value.type == type; };
+    if (call_.args.size() != 2 || !std::ranges::all_of(call_.args, fits)) refuse();
+    std::vector inputs{convert(call_.args[0], type), convert(call_.args[1], type), boolean(false)};
     if (call_.distinct) check_distinct_strings(inputs[0], inputs[1]);
     for (const auto& [key, descending, nulls_first] : call_.order_by) {
       // The value is the last key anyway. Those after it could only reorder the delimiters.
@@ -227,6 +230,7 @@ class Planner {
 
   Expr summable() const {
     Expr value = argument();
+    if (value.type == kTimeOfDay) return convert(std::move(value), kInterval);
     if (!is_number(value.type) && value.type != kInterval) refuse();
     return value;
   }
@@ -451,7 +455,8 @@ std::string to_sql(const State& state, std::span<const std::string> names) {
   std::string_view name = is_mode(state) ? "mode" : kNames[static_cast<size_t>(state.kind)];
   if (picks_by_key(state)) name = state.kind == Kind::kFirst ? "min_by" : "max_by";
   std::string inputs;
-  for (const Expr& input : std::span(state.inputs).first(state.inputs.size() - (picks_by_key(state) ? 1 : 0)))
+  const bool has_mark = picks_by_key(state) || carries_strings(state);
+  for (const Expr& input : std::span(state.inputs).first(state.inputs.size() - (has_mark ? 1 : 0)))
     inputs += (inputs.empty() ? "" : ", ") + to_sql(input, names);
   return fmt::format("{}({}{}){}", name, state.distinct ? "DISTINCT " : "", inputs.empty() ? "*" : inputs,
                      state.filter ? fmt::format(" FILTER (WHERE {})", to_sql(*state.filter, names)) : "");

@@ -8,6 +8,7 @@
 #include "base/layout.h"
 #include "expr/errors.h"
 #include "expr/evaluator.h"
+#include "expr/new_types.h"
 #include "expr/resolve.h"
 #include "expr/rewrite.h"
 
@@ -35,7 +36,7 @@ std::string describe(std::string_view name, std::span<const Expr> args) {
 // The type that stands for all of its category.
 TypeId preferred_type(TypeId id) {
   if (is_number(Type{id})) return TypeId::kDouble;
-  return is_time(Type{id}) ? TypeId::kTimestamp : id;
+  return category_of(Type{id}) == Category::kDateTime ? TypeId::kTimestamp : id;
 }
 
 // Keeps the candidates for which `counts(parameter, argument)` holds at the most positions.
@@ -67,7 +68,7 @@ void settle_untyped(Candidates& candidates, size_t position) {
 
 Candidates applicable(const std::deque<Overload>& overloads, std::span<const Expr> args) {
   const auto accepts = [](TypeId id, const Expr& arg) {
-    return arg.untyped ? id != TypeId::kBytes : converts_implicitly(arg.type, Type{id});
+    return arg.untyped || converts_implicitly(arg.type, Type{id});
   };
   Candidates candidates;
   for (const Overload& overload : overloads) {
@@ -243,7 +244,7 @@ Expr call(std::string_view name, std::vector<Expr> args, const Context& context)
     }
   }
   if (overload.zoned) args.push_back(text(context.zone));
-  Expr resolved = make_call(std::string(name), Type{overload.result}, std::move(args));
+  Expr resolved = make_call(std::string(name), available(Type{overload.result}), std::move(args));
   return fold(overload.refine ? overload.refine(std::move(resolved), context) : std::move(resolved));
 }
 

@@ -2,6 +2,7 @@
 #include "expr/decimal.h"
 #include "expr/errors.h"
 #include "expr/evaluator.h"
+#include "expr/new_types.h"
 #include "expr/resolve.h"
 
 namespace millrace::expr {
@@ -12,12 +13,14 @@ enum class Allowed : uint8_t { kImplicitly, kOnAssignment, kExplicitly, kNever }
 
 Allowed allowed(Type from, Type to) {
   if (from.id == to.id) return Allowed::kImplicitly;
-  if (from == kBytes || to == kBytes) return Allowed::kNever;
   if (is_number(from) && is_number(to))
     return from.id < to.id ? Allowed::kImplicitly : Allowed::kOnAssignment;
   if (is_time(from) && is_time(to)) {
     return from == kDate || to == kTimestamp ? Allowed::kImplicitly : Allowed::kOnAssignment;
   }
+  if (from == kTimeOfDay && to == kInterval) return Allowed::kImplicitly;
+  if (to == kTimeOfDay && (from == kTimestamp || from == kLocalTimestamp || from == kInterval))
+    return Allowed::kOnAssignment;
   if (to == kText) return Allowed::kOnAssignment;
   if (from == kText || (from == kJsonb && (is_number(to) || to == kBoolean))) return Allowed::kExplicitly;
   if ((from == kBoolean && to == kInteger) || (from == kInteger && to == kBoolean))
@@ -103,11 +106,12 @@ Expr convert(Expr value, Type to, const Context& context) {
   if (std::optional<Expr> both = convert_twice(value, to, context)) return std::move(*both);
   const bool untyped = std::exchange(value.untyped, false);
   if (value.type == to) return value;
+  available(to);
   if (value.is_null()) return null(to);
   if (untyped && value.kind == Expr::Kind::kParameter) {
     return convert(parameter(value.index, Type{to.id}), to, context);
   }
-  const bool reads_date = value.type == kText && is_time(to);
+  const bool reads_date = value.type == kText && category_of(to) == Category::kDateTime;
   const bool zoned = reads_date || value.type == kTimestamp || to == kTimestamp;
   // A text may name a zone of its own.
   const bool may_be_unclear = reads_date || (value.type != kDate && context.zone != "UTC");
@@ -160,12 +164,11 @@ Type common_type(std::span<const Expr> values, std::string_view clause) {
   std::optional<Type> common;
   for (const Expr& value : values) {
     if (value.untyped) continue;
-    if (!common || converts_implicitly(*common, value.type)) {
+    const bool same_category = !common || category_of(*common) == category_of(value.type);
+    if (!common || (same_category && converts_implicitly(*common, value.type))) {
       common = Type{value.type.id};
-    } else if (!converts_implicitly(value.type, *common)) {
-      // PostgreSQL has these two in one category, and so finds out only when it converts.
-      const auto is_user_type = [](Type type) { return type == kJsonb || type.id == TypeId::kUuid; };
-      const bool same_category = is_user_type(*common) && is_user_type(value.type);
+    } else if (!same_category || !converts_implicitly(value.type, *common)) {
+      // Within a category, PostgreSQL finds out only when it converts.
       throw Error(same_category ? errors::kCannotCast : errors::kTypeMismatch,
                   "{} types {} and {} cannot be matched", clause, common->name(), Type{value.type.id}.name());
     }

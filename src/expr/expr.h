@@ -24,6 +24,7 @@ inline constexpr Type kDouble{TypeId::kDouble};
 inline constexpr Type kText{TypeId::kText};
 inline constexpr Type kTimestamp{TypeId::kTimestamp};
 inline constexpr Type kLocalTimestamp{TypeId::kLocalTimestamp};
+inline constexpr Type kTimeOfDay{TypeId::kTimeOfDay};
 inline constexpr Type kJsonb{TypeId::kJsonb};
 inline constexpr Type kDate{TypeId::kDate};
 inline constexpr Type kInterval{TypeId::kInterval};

@@ -58,6 +58,7 @@ Expr rewrite(const Expr& expr, const std::function<std::optional<Expr>(const Exp
   if (auto replaced = replace(expr)) return std::move(*replaced);
   if (expr.kind != Expr::Kind::kCall) return expr;
   Expr rewritten = make_call(expr.function, expr.type, {});
+  rewritten.args.reserve(expr.args.size());
   for (const Expr& arg : expr.args) rewritten.args.push_back(rewrite(arg, replace));
   return fold(std::move(rewritten));
 }

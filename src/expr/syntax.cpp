@@ -193,14 +193,17 @@ constexpr Syntax kSyntax[] = {
     {"statement_timestamp", 0, 0, build_statement_time},
     {"transaction_timestamp", 0, 0, build_now<kTimestamp>},
     {"localtimestamp", 0, 0, build_now<kLocalTimestamp>},
+    {"localtime", 0, 0, build_now<kTimeOfDay>},
     {"current_date", 0, 0, build_now<kDate>},
 };
 
 // Text can be joined to a value of any type.
 void prepare_concatenation(Args& args, const Context& context) {
   const auto is_text = [](const Expr& arg) { return arg.type == kText; };
-  const auto is_jsonb = [](const Expr& arg) { return arg.untyped || arg.type == kJsonb; };
-  if (std::ranges::none_of(args, is_text) || std::ranges::all_of(args, is_jsonb)) return;
+  const auto are_all = [&](Type type) {
+    return std::ranges::all_of(args, [type](const Expr& arg) { return arg.untyped || arg.type == type; });
+  };
+  if (std::ranges::none_of(args, is_text) || are_all(kJsonb) || are_all(kBytes)) return;
   for (Expr& arg : args) arg = cast(std::move(arg), kText, context);
 }
 

@@ -106,7 +106,8 @@ void Tally::update(Worksheet& sheet, RowSpan groups, Selection rows) {
 
 // A block saves a miss of the cache for each state but one, and costs its group the room and a drain.
 bool Tally::blocks_pay() const {
-  return groups_ <= kCachedGroupsMax || (plan_->block_states > 2 && rows_ >= 2 * groups_);
+  return (groups_ <= kCachedGroupsMax && rows_ > groups_) ||
+         (plan_->block_states > 2 && rows_ >= 2 * groups_);
 }
 
 void Tally::update_without_blocks(Worksheet& sheet, RowSpan groups, Selection rows) {

@@ -32,6 +32,24 @@ constexpr bool is_number(Type type) {
 }
 constexpr bool is_time(Type type) { return type == kDate || type == kLocalTimestamp || type == kTimestamp; }
 
+// PostgreSQL's groups of types, within which it looks for a common one. The letters are its catalog's.
+enum class Category : char {
+  kBoolean = 'B',
+  kDateTime = 'D',
+  kNumber = 'N',
+  kString = 'S',
+  kTimespan = 'T',
+  kOther = 'U'
+};
+
+constexpr Category category_of(Type type) {
+  if (type == kBoolean) return Category::kBoolean;
+  if (type == kText) return Category::kString;
+  if (type == kInterval) return Category::kTimespan;
+  if (is_time(type) || type == kTimeOfDay) return Category::kDateTime;
+  return is_number(type) ? Category::kNumber : Category::kOther;
+}
+
 // Whether a value is an integer slot divided by 10^scale.
 constexpr bool is_fixed(Type type) {
   return is_integer(type) || (type.id == TypeId::kNumeric && type.precision != 0);

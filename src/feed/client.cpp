@@ -121,11 +121,13 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
     reporter->note_typical(*number_, typical_.emplace(typical_of(times)));
   ++writes_unfinished_;
   if (number_) co_await reporter->announce(*number_);
-  std::vector<Outcome> outcomes = co_await sender_.send({.feeds = {{reporter->feed()}},
-                                                         .rows = std::move(rows),
-                                                         .aside_as = aside_as,
-                                                         .spellings = std::move(spellings)},
-                                                        deadline, origin);
+  std::vector<Outcome> outcomes =
+      co_await sender_.send({.feeds = {{reporter->feed()}},
+                             .rows = std::move(rows),
+                             .aside_as = aside_as,
+                             .spellings = std::move(spellings),
+                             .unheard = number_ ? reporter->unheard() : partition::UnheardWrites()},
+                            deadline, origin);
   --writes_unfinished_;
   tally_.add(outcomes);
   for (size_t row = 0; table_->valid_from && row < times.size(); ++row) {

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "column/builder.h"
+#include "column/dropped.h"
 #include "column/frame_writer.h"
 #include "feed/relay.h"
 
@@ -111,7 +112,9 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                       .is_restored = write.is_restored,
                       .on_conflict = write.on_conflict,
                       .revives_through = write.revives_through,
-                      .fencing_token = write.fencing_token};
+                      .fencing_token = write.fencing_token,
+                      .unheard = write.unheard,
+                      .dropped_columns = count_dropped(table.schema)};
     if (id) request.ids = {*id};
     Buffer frames;
     size_t count = 0;

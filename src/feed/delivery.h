@@ -24,6 +24,7 @@ struct Shipment {
   partition::Deletions revives_through;
   std::optional<Batch> replacements;
   std::optional<uint32_t> fencing_token;
+  partition::UnheardWrites unheard;
 
   bool unparsed() const { return aside_as == partition::Outcome::kInvalid; }
 };

@@ -18,6 +18,11 @@ Batch match_fields_again(Batch rows, const format::Spellings& spellings,
                          const partition::TableDef& read_under, const partition::TableDef& now,
                          const format::FieldReading& reading, bool leaves_misfits);
 
+// The same for columns that have been dropped. Their values go, or move to a new column that has the name.
+// With `lacks_dropped_fields`, the input had no field of a column that was dropped already.
+Batch match_dropped_fields(Batch rows, const partition::TableDef& read_under, const partition::TableDef& now,
+                           bool lacks_dropped_fields);
+
 // Asks a sender to send its input again.
 Error columns_changed(const partition::TableDef& table);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/finalized.h"
 #include "base/unexpected.h"
 #include "feed/cut_links.h"
 #include "partition/clock/client.h"
@@ -98,6 +99,11 @@ Task<> ProgressReporter::announce(uint64_t request) {
 Task<> ProgressReporter::announce_transaction(uint64_t hold) {
   accounts_.at(hold).is_transaction = true;
   return announce(hold);
+}
+
+partition::UnheardWrites ProgressReporter::unheard() const {
+  if (clock_reachable_ || !is_finalized()) return {};
+  return {{feed(), next_.sender, runtime_.now() - created_at_}};
 }
 
 void ProgressReporter::note_statement(uint64_t request, bool is_first) {
@@ -338,6 +344,10 @@ Task<> ProgressReporter::keep_reporting() {
     if (!receipt) next_.incomplete_through = std::max(next_.incomplete_through, report.incomplete_through);
     if (receipt && report.opens) opened_at_ = runtime_.now();
     deferred_ = receipt ? receipt->deferred : std::set<uint64_t>();
+    for (const uint64_t request : deferred_) {
+      if (accounts_.contains(request) && !accounts_.at(request).is_transaction)
+        ++runtime_.metrics()["write_deferrals_total"];
+    }
     if (receipt && receipt->watermark) watermark_ = *receipt->watermark;
     if (!receipt || receipt->committed) {
       uncommitted.reset();

@@ -26,10 +26,12 @@ class ProgressReporter {
   void end_input(uint64_t request);
   void stop_gathering(uint64_t request);
   // Returns once the clock knows to wait for the request, or has answered neither this sender nor other
-  // nodes: the watermark cannot move without the clock, so there is no need to hold up records for it.
+  // nodes. Records do not wait for a clock that may be down, and go with unheard() instead.
   Task<> announce(uint64_t request);
   // The same for a transaction's hold, which may have to wait for the watermark to take its turn.
   Task<> announce_transaction(uint64_t hold);
+  // What rows must tell their partitions if they are sent now. Empty while the clock answers.
+  partition::UnheardWrites unheard() const;
   // Says that an unnamed request is a statement of a transaction. It never waits for a turn, since the turn
   // waits for the transaction. The first needs no announcement, as the transaction still holds everything.
   void note_statement(uint64_t request, bool is_first);

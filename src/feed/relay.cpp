@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "column/builder.h"
+#include "column/dropped.h"
 #include "feed/cut_links.h"
 #include "feed/delivery.h"
 #include "format/check_values.h"
@@ -44,8 +45,16 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
     }
     const Duration timeout = std::clamp<Duration>(deadline - runtime.now(), 300ms, kPatience + 1s);
     auto call = router.rpc().call(std::move(relay),
-                                  RelayRows{table.id, write.feeds[0], write.rows.take(rows), write.epoch,
-                                            write.reading, write.spellings.take(rows), write.on_conflict},
+                                  RelayRows{table.id,
+                                            write.feeds[0],
+                                            write.rows.take(rows),
+                                            write.epoch,
+                                            write.reading,
+                                            write.spellings.take(rows),
+                                            write.on_conflict,
+                                            {},
+                                            write.unheard,
+                                            count_dropped(table.schema)},
                                   timeout);
     const Result<Delivery> reply = co_await call;
     if (reply) {
@@ -90,11 +99,13 @@ Relay::Relay(partition::Router& router)
 Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
   Runtime& runtime = router_.runtime();
   partition::TablePtr table = router_.table(request.table);
+  check_dropped_columns(*table, request.epoch, request.dropped_columns);
   check_records(*table, request.rows);
   // Leaders trust this node.
   if (runtime.network().credentials(caller.address) != nullptr)
     std::ranges::for_each(request.rows.columns, format::check_values);
   partition::check_feed_name(request.feed);
+  for (const partition::UnheardWrite& write : request.unheard) partition::check_feed_name(write.feed);
   request.spellings.check(request.rows.rows);
   // It would have the other passengers refused with it.
   if (request.epoch.value_or(table->epoch) < table->epoch)
@@ -156,7 +167,9 @@ Task<> Relay::depart(partition::TablePtr table, Party party) {
     BatchBuilder rows(types_of(table->schema));
     partition::FeedNames feeds{.names = {}};
     format::Spellings spellings;
+    partition::UnheardWrites unheard;
     for (const Passenger& passenger : passengers) {
+      for (const partition::UnheardWrite& write : passenger.request.unheard) add_unheard(unheard, write);
       spellings.append(passenger.request.spellings, rows.size());
       rows.append(passenger.request.rows);
       const auto name = std::ranges::find(feeds.names, passenger.request.feed);
@@ -170,7 +183,8 @@ Task<> Relay::depart(partition::TablePtr table, Party party) {
                    .gathered_for = is_slow(*table) ? 0ms : pacer_.period(),
                    .reading = passengers.front().request.reading,
                    .spellings = std::move(spellings),
-                   .on_conflict = passengers.front().request.on_conflict};
+                   .on_conflict = passengers.front().request.on_conflict,
+                   .unheard = std::move(unheard)};
     Delivery delivery =
         co_await deliver(router_, table, std::move(write), runtime.now() + kPatience, Route::kDirect);
     const std::vector<Outcome> outcomes = std::exchange(delivery.outcomes, {});

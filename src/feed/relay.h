@@ -24,6 +24,9 @@ struct RelayRows {
   Bytes reading;
   format::Spellings spellings;
   partition::OnConflict on_conflict;
+  Since<8> since_8;
+  partition::UnheardWrites unheard;
+  uint32_t dropped_columns = 0;
 
   Permission permission() const { return {Right::kWrite, table}; }
 };

@@ -1,9 +1,32 @@
 #include "feed/sender.h"
 
+#include "column/dropped.h"
 #include "column/flags.h"
 #include "feed/fields.h"
+#include "format/readers/field_names.h"
 
 namespace millrace::feed {
+namespace {
+
+// The last try went by `tried_under`, and `rows` go by `now`. If a new column has since taken a dropped one's
+// name, that try may have stored a value under the old column, and this one would be a conflict with it.
+// Leaving the value out is no answer either: if that try stored nothing, it may be meant for the new column.
+void check_same_as_last_try(const Batch& rows, const partition::TableDef& tried_under,
+                            const partition::TableDef& now,
+                            const std::set<partition::PartitionId>& in_doubt) {
+  if (in_doubt.empty() || now.schema.size() == tried_under.schema.size()) return;
+  const format::FieldNames names(now.schema);
+  for (const Field& old : now.schema | std::views::take(tried_under.schema.size())) {
+    const std::optional<size_t> heir = is_dropped(old) ? names.column_of(declared_name(old)) : std::nullopt;
+    if (!heir || *heir < tried_under.schema.size() || *heir >= rows.columns.size()) continue;
+    const std::vector<partition::PartitionId> partitions = partitions_of(now, rows, false);
+    for (size_t row = 0; row < rows.rows; ++row) {
+      if (!rows.columns[*heir].is_null(row) && in_doubt.contains(partitions[row])) throw columns_changed(now);
+    }
+  }
+}
+
+}  // namespace
 
 using partition::Outcome;
 
@@ -23,6 +46,7 @@ Task<Delivery> Sender::deliver_all(Shipment write, Instant deadline, Origin orig
   Route route =
       write.aside_as || terms_.is_restored || terms_.fencing_token ? Route::kDirect : Route::kCheapest;
   write.on_conflict.is_audited = watch.is_audited();
+  partition::TablePtr tried_under = current_;
   Delivery whole = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
   std::vector<Outcome>& outcomes = whole.outcomes;
   const auto rows_with = [&](Outcome outcome) {
@@ -48,8 +72,10 @@ Task<Delivery> Sender::deliver_all(Shipment write, Instant deadline, Origin orig
     }
     rest.rows = write.rows.take(again);
     rest.spellings = write.spellings.take(again);
-    const Delivery later =
-        co_await deliver(router_, current_, as_of_now(std::move(rest), origin), deadline, route);
+    rest = as_of_now(std::move(rest), origin);
+    if (!rest.unparsed()) check_same_as_last_try(rest.rows, *tried_under, *current_, whole.in_doubt);
+    tried_under = current_;
+    const Delivery later = co_await deliver(router_, current_, std::move(rest), deadline, route);
     for (size_t i = 0; i < again.size(); ++i) outcomes[again[i]] = later.outcomes[i];
     whole.epoch_needed = later.epoch_needed;
     whole.needs_audit = later.needs_audit;
@@ -78,6 +104,9 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
                 "table \"{}\" was renamed to \"{}\" while this input was read; send it again",
                 read_under_->name, current_->name);
   }
+  const bool has_lost_column =
+      current_ != read_under_ && count_dropped(current_->schema) > count_dropped(read_under_->schema);
+  if (has_lost_column && terms_.doubts_positions) throw columns_changed(*current_);
   const std::optional<std::string>& zone = read_under_->options.zone;
   const bool goes_by_zone = terms_.takes_table_zone && zone;
   if (goes_by_zone && zone != current_->options.zone && !origin.needs_no_zone && !write.unparsed()) {
@@ -90,17 +119,25 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   write.on_conflict.corrects = may_correct();
   write.on_conflict.revives = terms_.revives;
   write.on_conflict.sets_aside = !terms_.keeps_conflicts_out;
-  if (!terms_.named_fields) return write;
+  if (!terms_.named_fields) {
+    if (has_lost_column && !write.unparsed())
+      write.rows = without_dropped_values(std::move(write.rows), current_->schema);
+    return write;
+  }
   if (current_->options.column_of_fields() && !write.unparsed()) write.reading = reading_of(origin).pack();
   if (current_ == read_under_) return write;
   if (!write.unparsed()) {
+    write.rows =
+        match_dropped_fields(std::move(write.rows), *read_under_, *current_, origin.lacks_dropped_fields);
     write.rows = match_fields_again(std::move(write.rows), write.spellings, *read_under_, *current_,
                                     reading_of(origin), terms_.cannot_read_again);
-  } else if (origin.has_unknown_fields && !terms_.cannot_read_again &&
-             (current_->schema.size() > read_under_->schema.size() ||
-              current_->options.open_column.has_value())) {
-    throw columns_changed(*current_);
+    return write;
   }
+  const bool has_gained_column =
+      current_->schema.size() > read_under_->schema.size() || current_->options.open_column.has_value();
+  // The invalid rows may now be valid.
+  if (!terms_.cannot_read_again && (has_lost_column || (origin.has_unknown_fields && has_gained_column)))
+    throw columns_changed(*current_);
   return write;
 }
 

@@ -32,14 +32,18 @@ struct Terms {
   std::optional<uint32_t> fencing_token;  // As in WriteRows.
   // Rows that were read before a column was added are treated as if they had been stored before it too.
   bool cannot_read_again = false;
+  // The definition may have been out of date from the start. A sender who knows that a column has been
+  // dropped means other columns by the same positions, so the request fails if one turns out to be.
+  bool doubts_positions = false;
   std::optional<audit::Author> author;  // Set on a node, whose audit log then has the corrections.
 };
 
 // What only the reader knows of some rows.
 struct Origin {
   bool is_csv = false;
-  bool has_unknown_fields = false;  // They are unparsed, for want of a column.
-  bool needs_no_zone = false;       // They would be the same in any.
+  bool has_unknown_fields = false;    // They are unparsed, for want of a column.
+  bool needs_no_zone = false;         // They would be the same in any.
+  bool lacks_dropped_fields = false;  // No field was ignored because its column had been dropped.
 };
 
 class Sender {

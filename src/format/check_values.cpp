@@ -46,6 +46,8 @@ bool are_possible(const Column& column) {
     case TypeId::kTimestamp:
     case TypeId::kLocalTimestamp:
       return are_within(column, kMicrosMin, kMicrosMax);
+    case TypeId::kTimeOfDay:
+      return are_within<int64_t>(column, 0, kMicrosPerDay);
     case TypeId::kNumeric:
       if (column.type.layout() == Layout::kString) return are_normal(column, normalize_numeric);
       return column.type.layout() == Layout::kInt64 ? fit_precision<int64_t>(column)

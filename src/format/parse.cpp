@@ -5,17 +5,12 @@
 
 #include <bit>
 
+#include "format/bytea.h"
 #include "format/printable.h"
 #include "format/scan.h"
 
 namespace millrace::format {
 namespace {
-
-int hex_value(char c) {
-  if (is_digit(c)) return c - '0';
-  const int letter = (c | 0x20) - 'a';
-  return letter >= 0 && letter < 6 ? letter + 10 : -1;
-}
 
 template <class Slot, auto kParse>
 void append_plain(std::string_view text, const Options&, ColumnBuilder& out) {
@@ -81,8 +76,11 @@ auto choose_parser(Type type) -> void (*)(std::string_view, const Options&, Colu
                           [](std::string_view text) { return std::bit_cast<Int128>(parse_interval(text)); }>;
     case TypeId::kLocalTimestamp:
       return append_in_date_order<parse_local_timestamp>;
-    case TypeId::kText:
+    case TypeId::kTimeOfDay:
+      return append_in_date_order<parse_time_of_day>;
     case TypeId::kBytes:
+      return append_normalized<parse_bytea>;
+    case TypeId::kText:
       return append_text;
   }
   panic("unknown type");

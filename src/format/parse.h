@@ -49,6 +49,11 @@ bool has_time_of_day(std::string_view text, DateOrder order);
 int64_t parse_local_timestamp(std::string_view text, DateOrder order);
 // Days since the Unix epoch.
 int32_t parse_date(std::string_view text, DateOrder order);
+// Microseconds since midnight, from "13:00", "1:00:00.5 PM" or "130000". A date before it and a zone are
+// ignored.
+int64_t parse_time_of_day(std::string_view text, DateOrder order);
+// Also refuses a bare number and a zone, which in a file usually mean something else.
+int64_t parse_loaded_time_of_day(std::string_view text, DateOrder order);
 // "1 day 2 hours", "1.5h", "01:30:00", "1-2", "3 days ago" or "P1DT2H".
 Interval parse_interval(std::string_view text);
 

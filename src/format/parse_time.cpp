@@ -1,4 +1,4 @@
-// Timestamps and dates from text.
+// Timestamps, dates and times of day from text.
 #include <absl/time/civil_time.h>
 
 #include <algorithm>
@@ -16,6 +16,7 @@ constexpr int64_t kYearMin = -4712;
 constexpr int64_t kYearMax = 99'999;
 constexpr int64_t kEpochJulianDay = 2'440'588;
 constexpr absl::CivilDay kEpochDay(1970);
+constexpr std::string_view kTimeOfDayType = "time";
 
 // The first and last days that PostgreSQL has.
 constexpr absl::CivilDay kFirstDay = kEpochDay - kEpochJulianDay;
@@ -29,13 +30,22 @@ int64_t local_to_utc(int64_t local_seconds, const absl::TimeZone& zone) {
   return absl::ToUnixSeconds(info.kind == absl::TimeZone::TimeInfo::REPEATED ? info.post : info.pre);
 }
 
+bool has_one_offset(const absl::TimeZone& zone) {
+  absl::TimeZone::CivilTransition first;
+  return !zone.NextTransition(absl::InfinitePast(), &first);
+}
+
 // Any other spelling, token by token. Each token gives some parts, and no part may be given twice.
 class DateTimeText {
  public:
   DateTimeText(std::string_view text, std::string_view type, DateOrder order)
       : original_(text), type_(type), order_(order), tokens_(trim(text)) {
     if (!tokens_.valid()) refuse();
+    const bool is_undated = is_time_of_day() && !begins_with_date();
+    if (is_undated) set_epoch_day();
     for (const TimeToken& token : tokens_.all()) read(token);
+    if (is_time_of_day() && !has(kTime)) refuse();
+    if (is_undated && zone_ && abbreviation_.empty() && !has_one_offset(*zone_)) refuse();
     if (label_ != Label::kNone || !has(kDate)) refuse();
     if (order_ == DateOrder::kNone && (has_short_year_ || (begins_short_ && !has_month_name_))) {
       throw Error(kInvalidDatetime,
@@ -62,6 +72,11 @@ class DateTimeText {
   bool says_where() const { return offset_ || zone_; }
   bool has_time() const { return has(kTime); }
   int64_t local_micros() const { return days() * kMicrosPerDay + time_ + fraction_; }
+
+  int64_t time_of_day() const {
+    days();  // The date is ignored, but must be one.
+    return time_ + fraction_;
+  }
 
   int64_t micros(const absl::TimeZone& default_zone) const {
     const int64_t local = days() * 86400 + time_ / kMicrosPerSecond;
@@ -117,6 +132,23 @@ class DateTimeText {
   [[noreturn]] void refuse() const { throw_syntax(type_, original_, kInvalidDatetime); }
   [[noreturn]] void out_of_range() const {
     throw Error(kDatetimeOverflow, "date/time field value out of range: \"{}\"", excerpt(original_));
+  }
+
+  bool is_time_of_day() const { return type_ == kTimeOfDayType; }
+
+  // PostgreSQL takes a date before a time of day only if a time with colons follows, or a zone's name ends
+  // it.
+  bool begins_with_date() const {
+    const std::span<const TimeToken> all = tokens_.all();
+    if (all.size() < 2) return false;
+    const bool ends_with_zone = all.back().kind == Kind::kCompound;
+    if (all[0].kind == Kind::kNumber) return all[0].text.contains('.') && ends_with_zone;
+    return all[0].kind == Kind::kCompound && (all[1].kind == Kind::kClock || ends_with_zone);
+  }
+
+  void set_epoch_day() {
+    give(kDate);
+    julian_day_ = kEpochJulianDay;
   }
 
   bool has(int parts) const { return (given_ & parts) == parts; }
@@ -340,10 +372,12 @@ class DateTimeText {
       label_ = Label::kJulianDay;
     } else if (word == "epoch") {
       if (tokens_.all().size() > 1) refuse();
-      give(kDate);
-      julian_day_ = kEpochJulianDay;
+      set_epoch_day();
       offset_ = 0;
+    } else if (word == "allballs" && is_time_of_day()) {
+      give(kTime | kZone);
     } else if (is_weekday(word)) {
+      if (is_time_of_day()) refuse();
       give(kWeekday);
     } else if (is_among(word, " now today yesterday tomorrow infinity allballs dst ")) {
       unsupported_word(word);
@@ -500,6 +534,21 @@ bool has_time_of_day(std::string_view text, DateOrder order) {
 
 int64_t parse_local_timestamp(std::string_view text, DateOrder order) {
   return DateTimeText(text, "timestamp", order).local_micros();
+}
+
+int64_t parse_time_of_day(std::string_view text, DateOrder order) {
+  return DateTimeText(text, kTimeOfDayType, order).time_of_day();
+}
+
+int64_t parse_loaded_time_of_day(std::string_view text, DateOrder order) {
+  const auto doubt = [&](std::string_view cause) {
+    throw Error(kInvalidDatetime, "the time \"{}\" is unclear, since {}; write it as in 14:30:00",
+                excerpt(text), cause);
+  };
+  if (is_number(trim(text))) doubt("a number may count any unit");
+  const DateTimeText read(text, kTimeOfDayType, order);
+  if (read.says_where()) doubt("the column keeps no zone, and what follows a dash may be the end of a span");
+  return read.time_of_day();
 }
 
 int32_t parse_date(std::string_view text, DateOrder order) {

@@ -113,6 +113,11 @@ void parse_binary(std::string_view bytes, ColumnBuilder& out) {
       require_day_in_range(micros / kMicrosPerDay, type);
       return out.add(micros + kEpochMicros);
     }
+    case TypeId::kTimeOfDay: {
+      const auto micros = load_whole<int64_t>(bytes, type);
+      if (micros < 0 || micros > kMicrosPerDay) throw Error(kDatetimeOverflow, "time out of range");
+      return out.add(micros);
+    }
     case TypeId::kJsonb:
       require(bytes.starts_with(kJsonbVersion), type);
       return out.add_string(normalize_jsonb(bytes.substr(1)));
@@ -141,6 +146,7 @@ void print_binary(Buffer& out, const Column& column, size_t row) {
       return put_big_endian(out, column.as<int32_t>()[row]);
     case TypeId::kBigint:
     case TypeId::kDouble:
+    case TypeId::kTimeOfDay:
       return put_big_endian(out, column.as<int64_t>()[row]);
     case TypeId::kNumeric:
       return print_numeric_from_text(out, to_text(column, row));

@@ -20,6 +20,8 @@ void print_local_timestamp(Buffer& out, int64_t micros, char separator = ' ');
 // "2027-01-05T13:30:00.25Z"
 void print_rfc3339(Buffer& out, int64_t micros);
 void print_date(Buffer& out, int32_t days);
+// "14:30:00.25"
+void print_time_of_day(Buffer& out, int64_t micros);
 void print_interval(Buffer& out, Interval value);
 
 // With its quotes.

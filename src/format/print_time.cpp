@@ -92,6 +92,12 @@ void print_date(Buffer& out, int32_t days) {
   if (put_date(out, days)) out.append(" BC");
 }
 
+// That of an interval, or in a Parquet file, may be negative or over 24 hours.
+void print_time_of_day(Buffer& out, int64_t micros) {
+  if (micros < 0) out.put('-');
+  put_clock(out, micros < 0 ? 0 - static_cast<uint64_t>(micros) : static_cast<uint64_t>(micros));
+}
+
 void print_interval(Buffer& out, Interval value) {
   bool empty = true;
   bool after_negative = false;
@@ -111,9 +117,7 @@ void print_interval(Buffer& out, Interval value) {
   put_count(value.days, " day");
   if (value.micros == 0 && !empty) return;
   begin_part(value.micros < 0);
-  if (value.micros < 0) out.put('-');
-  const auto micros = static_cast<uint64_t>(value.micros);
-  put_clock(out, value.micros < 0 ? 0 - micros : micros);
+  print_time_of_day(out, value.micros);
 }
 
 std::string to_rfc3339(int64_t micros) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/error.h"
+#include "column/type.h"
 #include "format/options.h"
 
 namespace millrace::format {
@@ -25,6 +26,16 @@ inline std::string lower(std::string_view text) { return absl::AsciiStrToLower(t
 inline bool is_digit(char c) { return static_cast<unsigned char>(c - '0') < 10; }
 inline bool is_letter(char c) { return static_cast<unsigned char>((c | 0x20) - 'a') < 26; }
 inline bool is_space(char c) { return c == ' ' || (c >= '\t' && c <= '\r'); }
+
+// Of a hexadecimal digit, or -1.
+inline int hex_value(char c) {
+  if (is_digit(c)) return c - '0';
+  const int letter = (c | 0x20) - 'a';
+  return letter >= 0 && letter < 6 ? letter + 10 : -1;
+}
+
+// Whether text that is empty or all spaces is a value of this type. For any other it means NULL in a file.
+inline bool takes_blanks(Type type) { return type.id == TypeId::kText || type.id == TypeId::kBytes; }
 
 inline std::string_view trim(std::string_view text) {
   while (!text.empty() && is_space(text.front())) text.remove_prefix(1);

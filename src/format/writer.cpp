@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "format/bytea.h"
 #include "format/print.h"
 
 namespace millrace::format {
@@ -60,9 +61,7 @@ void write_string(Buffer& out, const Column& column, size_t row, const Settings&
 
 template <Style kStyle>
 void write_hex(Buffer& out, const Column& column, size_t row, const Settings& settings) {
-  std::string text = "\\x";
-  for (const char c : column.string(row)) text += fmt::format("{:02x}", static_cast<uint8_t>(c));
-  print_string<kStyle>(out, text, settings.delimiter);
+  print_string<kStyle>(out, print_bytea(column.string(row)), settings.delimiter);
 }
 
 // Writes a value, then escapes it if it holds the delimiter, as a timestamp may hold a space.
@@ -113,6 +112,8 @@ Write choose_text(Type type) {
       return write_string<kStyle>;
     case TypeId::kLocalTimestamp:
       return write_local_timestamp<' '>;
+    case TypeId::kTimeOfDay:
+      return write_slot<int64_t, print_time_of_day>;
     case TypeId::kBytes:
       return write_hex<kStyle>;
   }
@@ -141,6 +142,8 @@ Write choose_json(Type type) {
       return write_quoted<write_local_timestamp<'T'>>;
     case TypeId::kDate:
       return write_quoted<write_slot<int32_t, print_date>>;
+    case TypeId::kTimeOfDay:
+      return write_quoted<write_slot<int64_t, print_time_of_day>>;
     case TypeId::kInterval:
       return write_quoted<write_slot<Int128, print_interval_slot>>;
     case TypeId::kJsonb:

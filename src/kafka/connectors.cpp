@@ -66,7 +66,7 @@ class Topic final : public publication::Topic {
     return watched(calls_, [producer = producer_](const std::stop_token& stop) { producer->commit(stop); });
   }
 
-  Task<std::optional<std::string>> cleanup_policy() override {
+  Task<std::optional<publication::CleanupPolicy>> cleanup_policy() override {
     return watched(calls_,
                    [producer = producer_](const std::stop_token&) { return producer->cleanup_policy(); });
   }

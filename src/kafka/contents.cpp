@@ -1,8 +1,7 @@
 #include "kafka/contents.h"
 
-#include <absl/strings/escaping.h>
-
 #include "expr/json.h"
+#include "format/bytea.h"
 #include "format/parse.h"
 
 namespace millrace::kafka {
@@ -80,11 +79,7 @@ std::string_view Contents::text_of(std::string_view key) try {
 }
 
 std::string Contents::raw_form_of(std::string_view value) const {
-  return formats_.value == Format::kJson ? std::string(value) : to_hex(value);
-}
-
-std::string to_hex(std::string_view bytes) {
-  return "\\x" + absl::BytesToHexString({bytes.data(), bytes.size()});
+  return formats_.value == Format::kJson ? std::string(value) : format::print_bytea(value);
 }
 
 }  // namespace millrace::kafka

@@ -49,7 +49,4 @@ class Contents {
   std::string key_;
 };
 
-// As PostgreSQL prints a bytea.
-std::string to_hex(std::string_view bytes);
-
 }  // namespace millrace::kafka

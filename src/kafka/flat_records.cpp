@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "column/append_cells.h"
 #include "format/print.h"
 #include "format/readers/cells.h"
 #include "kafka/schemas/values.h"
@@ -177,23 +178,6 @@ bool FlatRecords::read(std::string_view body) {
   return true;
 }
 
-void FlatRecords::append(BatchBuilder& records) const {
-  for (size_t column = 0; column < record_.size(); ++column) {
-    const Cell& cell = record_[column];
-    ColumnBuilder& to = records[column];
-    if (cell.null) {
-      to.add_null();
-      continue;
-    }
-    with_slot_type(to.type().layout(), [&]<class T>(T slot) {
-      if constexpr (std::is_same_v<T, uint32_t>) {
-        to.add_string(cell.text);
-      } else {
-        std::memcpy(&slot, &cell.slot, sizeof(T));
-        to.add(slot);
-      }
-    });
-  }
-}
+void FlatRecords::append(BatchBuilder& records) const { append_cells(record_, record_.size(), records); }
 
 }  // namespace millrace::kafka

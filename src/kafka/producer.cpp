@@ -1,5 +1,7 @@
 #include "kafka/producer.h"
 
+#include <absl/strings/numbers.h>
+
 #include <librdkafka/rdkafka.h>
 
 #include "kafka/owned.h"
@@ -74,7 +76,7 @@ int32_t Producer::find_broker() {
   return metadata->brokers[0].id;
 }
 
-std::optional<std::string> Producer::cleanup_policy() {
+std::optional<publication::CleanupPolicy> Producer::cleanup_policy() {
   constexpr std::string_view kWhat = "asking for the topic's cleanup.policy";
   const Owned<rd_kafka_AdminOptions_t, rd_kafka_AdminOptions_destroy> options(
       rd_kafka_AdminOptions_new(handle_->get(), RD_KAFKA_ADMIN_OP_DESCRIBECONFIGS));
@@ -103,12 +105,18 @@ std::optional<std::string> Producer::cleanup_policy() {
       refusal != RD_KAFKA_RESP_ERR_NO_ERROR)
     fail(kWhat, rd_kafka_err2str(refusal));
   const rd_kafka_ConfigEntry_t** entries = rd_kafka_ConfigResource_configs(topics[0], &count);
+  std::optional<std::string> policy;
+  int64_t kept_ms = 0;
   for (const rd_kafka_ConfigEntry_t* entry : std::span(entries, count)) {
+    const std::string_view name = rd_kafka_ConfigEntry_name(entry);
     const char* value = rd_kafka_ConfigEntry_value(entry);
-    if (rd_kafka_ConfigEntry_name(entry) == std::string_view("cleanup.policy") && value != nullptr)
-      return value;
+    if (value == nullptr) continue;
+    if (name == "cleanup.policy") policy = value;
+    if (name == "delete.retention.ms" && !absl::SimpleAtoi(value, &kept_ms)) kept_ms = 0;
   }
-  return std::nullopt;
+  if (!policy) return std::nullopt;
+  // Some topics have the largest number, which no Duration can hold.
+  return publication::CleanupPolicy{*policy, 1ms * std::clamp<int64_t>(kept_ms, 0, Duration::max() / 1ms)};
 }
 
 void Producer::fence(const std::stop_token& stop) {

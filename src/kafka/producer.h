@@ -22,7 +22,7 @@ class Producer {
   void fence(const std::stop_token& stop);
   void write(const std::vector<publication::MessageRun>& runs, const std::stop_token& stop);
   void commit(const std::stop_token& stop);
-  std::optional<std::string> cleanup_policy();
+  std::optional<publication::CleanupPolicy> cleanup_policy();
 
  private:
   // Throws if the topic is missing. Gives a broker that is up.

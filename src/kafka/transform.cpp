@@ -1,5 +1,6 @@
 #include "kafka/transform.h"
 
+#include "format/bytea.h"
 #include "format/parse.h"
 #include "format/print.h"
 #include "format/printable.h"
@@ -30,7 +31,7 @@ std::optional<int64_t> micros_of(const Message& message) {
 
 std::string as_json_string(std::string_view bytes) {
   return format::to_json_string(format::printable(bytes, SIZE_MAX) == bytes ? std::string(bytes)
-                                                                            : to_hex(bytes));
+                                                                            : format::print_bytea(bytes));
 }
 
 class Transformer {

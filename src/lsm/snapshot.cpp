@@ -289,6 +289,8 @@ class ComponentCursor final : public SievingCursor {
     return reader_->open(*page_, block_, column, scan_->shape.types[column]).slice(begin, end);
   }
 
+  bool is_sorted_by(uint32_t column) const override { return column == first_sort_column_; }
+
   HiddenInComponent& hidden_rows() {
     return hidden_ ? *hidden_ : hidden_.emplace(scan_->tombstones, reader_->info());
   }
@@ -310,6 +312,7 @@ class ComponentCursor final : public SievingCursor {
   }
 
   bool may_be_hidden_;
+  uint32_t first_sort_column_ = scan_->shape.order().front();
   std::optional<HiddenInComponent> hidden_;
   std::optional<ComponentReader> reader_;
   std::unique_ptr<SummaryReader> summaries_;

@@ -44,6 +44,7 @@ Storage::Storage(Runtime& runtime, const Options& options)
       partitions(router, groups, scheduler, options.change_logs),
       feeds(router),
       gate_(rpc, catalog) {
+  router.set_flat_nodes_max(options.flat_nodes_max);
   catalog.start([this](const catalog::State& state) { follow(state); });
   serving_ = rpc.serve<Inspect>([this](Caller, Inspect) -> Task<Inspect::Reply> { co_return inspect(); });
   serving_pauses_ = rpc.serve<lsm::PauseMerges>([this](Caller, lsm::PauseMerges pause) -> Task<bool> {

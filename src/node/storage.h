@@ -17,6 +17,7 @@ struct Options {
   lsm::Tuning trees;
   partition::ChangeLogTuning change_logs;
   window::Tuning views;
+  size_t flat_nodes_max = partition::Branches::kFlatNodesMax;
 
   // No file then goes longer than `period` without being checked or replaced.
   void scrub_every(Duration period) {

@@ -1,1 +1,1 @@
-millrace_layer(publication USES millrace_query millrace_window millrace_runtime re2 TEST_USES millrace_sim_runtime)
+millrace_layer(publication USES millrace_backup millrace_query millrace_window millrace_runtime re2 TEST_USES millrace_sim_runtime)

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "base/time.h"
 #include "runtime/http_client.h"
 
 namespace millrace::publication {
@@ -52,6 +53,13 @@ class TopicReader {
   virtual Task<Fetched> read(int32_t partition, Offsets offsets) = 0;
 };
 
+// How Kafka removes a topic's messages.
+struct CleanupPolicy {
+  std::string name;  // The topic's cleanup.policy.
+  // Its delete.retention.ms: a tombstone outlives the rows that it removes by at least this. Zero if unknown.
+  Duration tombstones_kept_for{};
+};
+
 // One transactional producer of a Kafka topic. Once a call has thrown or been cancelled, it is of no more
 // use.
 class Topic {
@@ -66,7 +74,7 @@ class Topic {
   virtual Task<> write(std::vector<MessageRun> runs) = 0;
   virtual Task<> commit() = 0;
   // Nothing if the brokers have no way to tell.
-  virtual Task<std::optional<std::string>> cleanup_policy() = 0;
+  virtual Task<std::optional<CleanupPolicy>> cleanup_policy() = 0;
 
   // These two may run beside the others, and fail without harm to them.
   // By partition. The ends count the messages of open transactions too.

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/finalized.h"
+#include "publication/lake/options.h"
 
 namespace millrace::publication {
 namespace {
@@ -59,10 +60,11 @@ void set_connector(PublicationDef& def, const std::map<std::string, std::string>
   if (def.options.contains(kConnector)) {
     if (connector != given.end() && connector->second != def.options.at(kConnector))
       refuse("a publication's connector cannot be changed; create another publication");
-  } else if (connector != given.end() && (connector->second == "kafka" || connector->second == "webhook")) {
+  } else if (connector != given.end() && (connector->second == "kafka" || connector->second == "webhook" ||
+                                          connector->second == "parquet")) {
     def.options.insert(*connector);
   } else {
-    refuse("a publication needs WITH (connector = 'kafka') or WITH (connector = 'webhook')");
+    refuse("a publication needs WITH (connector = 'kafka'), or 'webhook' or 'parquet'");
   }
 }
 
@@ -91,6 +93,7 @@ std::string secret_of(const PublicationDef& def, const std::string& name, const 
 void set_destination(PublicationDef& def, const std::map<std::string, std::string>& given,
                      const Connectors& connectors, const std::optional<Vault>& vault) {
   set_connector(def, given);
+  if (def.options.at(kConnector) == "parquet") return set_lake_options(def, given);
   using Names = std::vector<std::string>;
   const Names allowed =
       goes_to_kafka(def) ? Names{kConnection, kTopic, kMode} : Names{kUrl, kSecret, kAuthorities};

@@ -1,9 +1,8 @@
 #include "publication/sender.h"
 
-#include <spdlog/spdlog.h>
-
 #include "format/print.h"
 #include "partition/host/host.h"
+#include "publication/health.h"
 #include "publication/saved_window_hold.h"
 #include "publication/sequence.h"
 #include "publication/topic_sink.h"
@@ -21,7 +20,6 @@ namespace {
 using window::Cursor;
 using window::Event;
 
-constexpr Duration kBackoffMax = 5s;
 constexpr Duration kSavingPeriod = 1s;
 // How long the first batch waits for the windows in doubt, so that it is the same as its forerunner's last.
 constexpr Duration kRepeatPatience = 3s;
@@ -92,7 +90,7 @@ class Sender::Attempt {
                         ? Cursor{.view = def_.view, .cluster = cluster, .clock_term = Cursor::kUnknownTerm}
                         : Cursor::parse(saved);
     cursor.through = std::max(cursor.through, def_.from);
-    cursor.claims_from = std::max(cursor.claims_from, def_.retained_from);
+    cursor.claims_from = std::max(cursor.claims_from, whole_from(def_.retained_from));
     cursor.began_after = def_.from;
     cursor.chose_beginning = true;
     // The destination may have later restatements than the one that was under way, and must not go back.
@@ -115,10 +113,10 @@ class Sender::Attempt {
     const std::optional<Duration> kept = retention();
     if (checkpoint_.position().cursor.empty() ||
         (kept && cutoff > now - *kept - checkpoint_.mark().demand.hold(*kept)))
-      cursor_.claims_from = std::max(cursor_.claims_from, cutoff);
+      cursor_.claims_from = std::max(cursor_.claims_from, whole_from(cutoff));
     // The cutoff was lost with it, and may take any time to come back.
     if (Position& position = checkpoint_.position(); kept && position.first_end == kEndOfTime)
-      position.spared_before = now - *kept;
+      position.spared_before = whole_from(now - *kept);
   }
 
   Task<> hear_through(uint32_t restated) {
@@ -275,9 +273,11 @@ class Sender::Attempt {
   // Windows that retention has cut into could not be sent again, so they stay as they are.
   Timestamp first_end_to_clear() {
     const partition::ClockState& marks = sender_.clock_->reading().marks;
-    const Timestamp cut = std::max({marks.cutoff, marks.expiring_before, def_.retained_from});
+    const Timestamp cut = whole_from(std::max({marks.cutoff, marks.expiring_before, def_.retained_from}));
     return format_->shown(std::max(def_.from, last_cut_by(cut))) + 1us;
   }
+
+  Timestamp whole_from(Timestamp cutoff) const { return format_->view()->whole_from(cutoff); }
 
   Timestamp last_cut_by(Timestamp cut) {
     cut = std::max(cut, checkpoint_.position().spared_before);
@@ -329,7 +329,7 @@ class Sender::Attempt {
     }
     if (sender_.lag().value_or(0s) == 0s &&
         cursor_.restated >= sender_.clock_->reading().marks.restatements.done)
-      sender_.note_recovery();
+      note_recovery(def_.name, sender_.status_);
   }
 
   void note_delivered() {
@@ -339,7 +339,7 @@ class Sender::Attempt {
     position.in_doubt.erase(position.in_doubt.begin(), position.in_doubt.upper_bound(through()));
     if (cursor_.through <= window::kUsableTime.begin) return;
     const TimeRange next = format_->windows().first_ending_after(cursor_.through);
-    checkpoint_.release(next.begin, cursor_.restated);
+    checkpoint_.release(next.begin - format_->view()->reach, cursor_.restated);
     sender_.next_end_ = next.end;
     sender_.status_.sent_through = format_->shown(format_->windows().previous(next).end);
   }
@@ -405,27 +405,11 @@ void Sender::forget_erased(partition::TableId table, uint32_t restated) {
 
 void Sender::note_answer(uint64_t rows) {
   answered_at_ = runtime_.now();
-  status_.rows += rows;
-  runtime_.metrics()["publication_rows_total"] += static_cast<int64_t>(rows);
-  if (rows > 0) note_recovery();
+  note_rows(runtime_, rows, status_);
+  if (rows > 0) note_recovery(def_->name, status_);
 }
 
-void Sender::note_error(const Error& error) {
-  ++runtime_.metrics()["publication_errors_total"];
-  const bool is_stopped = error.is(kWouldSkip) || error.is(kUnfitTopic);
-  status_.error = error.message();
-  if (error.is(kWouldSkip))
-    status_.error += "; to go on with later windows, use ALTER PUBLICATION ... SET (from = ...)";
-  const std::string state = is_stopped ? "stopped" : "failing";
-  if (std::exchange(status_.state, state) != state)
-    spdlog::warn("publication {} is {}: {}", def_->name, state, status_.error);
-}
-
-void Sender::note_recovery() {
-  if (status_.is_troubled()) spdlog::info("publication {} is running again", def_->name);
-  status_.state = "running";
-  status_.error.clear();
-}
+void Sender::note_error(const Error& error) { publication::note_error(runtime_, def_->name, error, status_); }
 
 std::optional<Duration> Sender::lag() {
   const Timestamp watermark = clock_->reading().marks.seal();

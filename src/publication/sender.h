@@ -4,6 +4,7 @@
 #include "catalog/service.h"
 #include "partition/clock/follower.h"
 #include "publication/checkpoint.h"
+#include "publication/lake/files.h"
 #include "publication/options.h"
 #include "publication/protocol.h"
 #include "publication/sink.h"
@@ -19,6 +20,7 @@ struct Surroundings {
   Connectors connectors;
   std::optional<Vault> vault;  // Without one, secrets are stored as they are.
   size_t key_bytes_max;        // What the Kafka publications may remember of their topics, together.
+  OpenLake open_lake;
 };
 
 // It subscribes to the view's changes from the saved cursor. After any failure it begins there again.
@@ -41,7 +43,6 @@ class Sender final : private Sink::Observer {
   Task<> keep_sending();
   void note_answer(uint64_t rows) override;
   void note_error(const Error& error) override;
-  void note_recovery();
   std::optional<Duration> lag();
 
   const Surroundings& surroundings_;

@@ -10,8 +10,8 @@ namespace millrace::publication {
 
 // The SQLSTATE of a publication that cannot go on without skipping something.
 inline constexpr std::string_view kWouldSkip = "72000";
-// Of one whose topic does not suit its mode. Giving windows up does not help it.
-inline constexpr std::string_view kUnfitTopic = "72001";
+// Of one whose topic or location does not suit it. Giving windows up does not help it.
+inline constexpr std::string_view kUnfitDestination = "72001";
 
 // One of the events in which a window, or a change of it, comes.
 struct WindowPart {

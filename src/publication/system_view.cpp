@@ -45,7 +45,7 @@ Task<Batch> describe(Rpc& rpc, query::Viewer viewer) {
   if (!state.allows(viewer.user, Right::kAdmin)) co_return batch.view();
   const ListSenders::Reply senders = co_await list_senders(rpc, state);
   for (const auto& [name, def] : state.publications)
-    append(*def, catalog::find(state.views, def->view)->name, senders.at(def->id), batch);
+    append(*def, state.name_of(def->view).value_or(""), senders.at(def->id), batch);
   co_return batch.view();
 }
 

@@ -48,6 +48,7 @@ struct Origin {
 struct Recalled {
   std::set<Timestamp> ends;
   window::EndSet cleared;
+  uint64_t digest = 0;  // The sum of a checksum of each key in a known window.
 };
 
 Recalled recall(SentRows& sent, std::vector<TopicReader::Stored> messages, const std::string& id,
@@ -63,6 +64,7 @@ Recalled recall(SentRows& sent, std::vector<TopicReader::Stored> messages, const
     }
     recalled.ends.insert(origin->end);
     if (!sent.knows(origin->end)) continue;
+    recalled.digest += checksum(message.key);
     if (is_log) from_change(message);
     sent.recall(origin->end, message);
   }
@@ -151,7 +153,10 @@ Task<> TopicSink::choose_mode(const Offsets& offsets, Timestamp through) {
     // One that has sent without a mark is from before there were modes.
     const bool is_old = options_.has_sent && !options_.may_be_behind;
     bool is_log = options_.mode == Mode::kAppend && !is_old;
-    if (options_.mode == Mode::kByTopic) is_log = co_await topic_->cleanup_policy() != kCompacted;
+    if (options_.mode == Mode::kByTopic) {
+      const std::optional<CleanupPolicy> policy = co_await topic_->cleanup_policy();
+      is_log = !policy || policy->name != kCompacted;
+    }
     const Timestamp last_end = is_old ? std::max(through, options_.closed_through) : through;
     mark_ = options_.has_sent ? TopicMark::of_used(options_.topic, is_log, offsets, last_end)
                               : TopicMark::of_unused(options_.topic, is_log, offsets);
@@ -184,20 +189,21 @@ Task<> TopicSink::check_topic(const Offsets& offsets, uint64_t written) {
     if (mark_.fault.empty()) throw Error(sqlstate::kUnavailable, "topic {} {}", options_.topic, fault);
   }
   if (!mark_.fault.empty()) {
-    throw Error(kUnfitTopic,
+    throw Error(kUnfitDestination,
                 "topic {} {}, so rows that leave could miss their tombstones; give the publication another "
                 "topic, or mode = 'append'",
                 options_.topic, mark_.fault);
   }
   if (!needs_compaction() || policy_checked_at_ > runtime_.now() - kCheckPeriod) co_return;
-  if (const std::optional<std::string> policy = co_await topic_->cleanup_policy();
-      policy && policy != kCompacted) {
+  const std::optional<CleanupPolicy> policy = co_await topic_->cleanup_policy();
+  if (policy && policy->name != kCompacted) {
     throw Error(
-        kUnfitTopic,
+        kUnfitDestination,
         "mode = 'upsert' needs a compacted topic, but {} has cleanup.policy={}; set that to compact, or "
         "use mode = 'append'",
-        options_.topic, *policy);
+        options_.topic, policy->name);
   }
+  tombstones_kept_for_ = policy ? policy->tombstones_kept_for : Duration();
   policy_checked_at_ = runtime_.now();
 }
 
@@ -250,7 +256,10 @@ Task<> TopicSink::add(WindowPart part) {
   if (part.is_first) {
     co_await begin_window(end);
     if (event.whole) disown(*current_, {end, end + 1us}, event.view, event.restatement.value());
-    if (event.whole && end <= last_end_) co_await begin_replacement(end);
+    // One change can bring thousands of windows that were empty and still are.
+    const bool stays_empty =
+        part.size() == 0 && !event.more && current_->rows->windows_in({end, end + 1us}).empty();
+    if (event.whole && end <= last_end_ && !stays_empty) co_await begin_replacement(end);
   }
   last_end_ = std::max(last_end_, end);
   for (size_t first = 0; first < part.size();) {
@@ -388,24 +397,43 @@ void TopicSink::forget() {
   older_ = prepared_ = {};
 }
 
+// A reading may get a row, and then miss its tombstone, if compaction removes both meanwhile. Kafka rules
+// that out for one that is quick enough. Any other counts only once the next finds that no message has gone.
 Task<TopicSink::Known> TopicSink::read_back(TimeRange ends, std::set<Timestamp>* found) {
   const std::unique_ptr<TopicReader> reader = co_await topic_->open_reader();
   Offsets partitions = co_await topic_->offsets();
   partitions.resize(std::min(partitions.size(), mark_.partitions.size()));
-  Known known = make_known(ends);
-  known.lost_through = mark_.lost_through;
-  const std::shared_ptr<SentRows> sent = known.rows;
-  const std::vector<TopicMark::Partition> marks = mark_.partitions;
+  const TopicMark mark = mark_;
   if (runtime_.now() - read_back_at_ > kIndexKeptFor) index_.clear();
+  for (std::optional<uint64_t> last_digest;;) {
+    const Instant began_at = runtime_.now();
+    Reading reading = co_await read_once(*reader, partitions, mark, ends, found);
+    const bool may_miss_tombstones = !mark.is_log && runtime_.now() - began_at >= tombstones_kept_for_;
+    if (may_miss_tombstones && std::exchange(last_digest, reading.digest) != reading.digest) continue;
+    read_back_at_ = runtime_.now();
+    has_unchecked_reading_ = true;
+    if (reading.known.ends == ends) index_.clear();  // No reading need follow.
+    co_return std::move(reading.known);
+  }
+}
+
+Task<TopicSink::Reading> TopicSink::read_once(TopicReader& reader, const Offsets& partitions,
+                                              const TopicMark& mark, TimeRange ends,
+                                              std::set<Timestamp>* found) {
+  Reading reading{make_known(ends)};
+  Known& known = reading.known;
+  known.lost_through = mark.lost_through;
+  const std::shared_ptr<SentRows> sent = known.rows;
+  const std::vector<TopicMark::Partition>& marks = mark.partitions;
   for (int32_t partition = 0; partition < std::ssize(partitions); ++partition) {
     TopicReader::Offsets left = partitions[partition];
     // If it has been cut, the first message that is left shows which windows those before it can be of.
     std::optional<Timestamp> lost_through;
     if (left.first <= marks[partition].begin) lost_through = kBeginningOfTime;
-    for (left.first = co_await find_start(*reader, partition, left, ends.begin); left.first < left.end;) {
+    for (left.first = co_await find_start(reader, partition, left, ends.begin); left.first < left.end;) {
       if (lost_through) left.first = index_.next_wanted(partition, left.first, sent->known());
       if (left.first >= left.end) break;
-      TopicReader::Fetched fetched = co_await reader->read(partition, left);
+      TopicReader::Fetched fetched = co_await reader.read(partition, left);
       observer_.note_answer(0);
       runtime_.metrics()["publication_read_back_messages_total"] += std::ssize(fetched.messages);
       const TopicReader::Offsets stretch{std::exchange(left.first, fetched.next), fetched.next};
@@ -413,11 +441,12 @@ Task<TopicSink::Known> TopicSink::read_back(TimeRange ends, std::set<Timestamp>*
         if (const auto origin = Origin::parse(fetched.messages[i].origin, origin_id()))
           lost_through = origin->last_end;
       }
-      const auto [seen, cleared] = co_await offload(
+      const auto [seen, cleared, digest] = co_await offload(
           runtime_, Priority::kRevision,
           [sent, id = origin_id(), is_log = mark_.is_log, messages = std::move(fetched.messages)] mutable {
             return recall(*sent, std::move(messages), id, is_log);
           });
+      reading.digest += digest;
       known.cleared.merge(cleared);
       if (cleared.empty()) index_.note(partition, stretch, seen);
       if (found != nullptr) found->insert(seen.lower_bound(ends.begin), seen.lower_bound(ends.end));
@@ -428,10 +457,7 @@ Task<TopicSink::Known> TopicSink::read_back(TimeRange ends, std::set<Timestamp>*
   }
   co_await offload(runtime_, Priority::kRevision, [sent] { sent->end_recall(); });
   known.ends = sent->known();
-  read_back_at_ = runtime_.now();
-  has_unchecked_reading_ = true;
-  if (known.ends == ends) index_.clear();  // No reading need follow.
-  co_return known;
+  co_return reading;
 }
 
 // An offset before which the partition has no message of a window from `end` on. It looks ever further back.

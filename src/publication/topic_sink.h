@@ -61,6 +61,11 @@ class TopicSink final : public Sink {
     window::EndSet cleared;  // Of these, it has all since they were cleared or vouched for.
   };
 
+  struct Reading {
+    Known known;
+    uint64_t digest = 0;  // Of the keys of the messages that `known` was given.
+  };
+
   bool needs_compaction() const { return !mark_.is_log && options_.mode != Mode::kUnstated; }
   std::string origin_id() const { return mark_.is_log ? options_.id + "-log" : options_.id; }
   Task<> choose_mode(const Offsets& offsets, Timestamp through);
@@ -77,6 +82,8 @@ class TopicSink final : public Sink {
   Task<> flush();
   // The result knows at least the first of `ends`. If given, `found` gets all of them that have messages.
   Task<Known> read_back(TimeRange ends, std::set<Timestamp>* found = nullptr);
+  Task<Reading> read_once(TopicReader& reader, const Offsets& partitions, const TopicMark& mark,
+                          TimeRange ends, std::set<Timestamp>* found);
   Task<int64_t> find_start(TopicReader& reader, int32_t partition, TopicReader::Offsets offsets,
                            Timestamp end);
 
@@ -97,6 +104,7 @@ class TopicSink final : public Sink {
   std::shared_ptr<Replacement> replacement_;  // While a window comes whole.
   Timestamp last_end_;                        // The topic has no message of a later window.
   std::optional<Instant> policy_checked_at_;
+  Duration tombstones_kept_for_{};      // As of then.
   bool has_unchecked_reading_ = false;  // It may have been of a topic that was made anew.
   std::vector<MessageRun> unwritten_;
   size_t unwritten_bytes_ = 0;

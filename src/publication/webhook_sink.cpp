@@ -65,10 +65,11 @@ Task<> WebhookSink::add(WindowPart part) {
   part.is_first |= part.event->error.has_value();  // It takes back the rows that came before the failure.
   size_t first = 0;
   do {
+    const auto write = [part, first, room = kBatchBytes - pending_.messages.size(),
+                        digest = pending_.digest] { return message_of(part, first, room, digest); };
+    // One change can bring thousands of empty windows.
     const Message message =
-        co_await offload(runtime_, Priority::kRevision,
-                         [part, first, room = kBatchBytes - pending_.messages.size(),
-                          digest = pending_.digest] { return message_of(part, first, room, digest); });
+        part.size() == 0 ? write() : co_await offload(runtime_, Priority::kRevision, write);
     checkpoint_.position().in_doubt.insert(part.event->window.end);
     pending_.rows += message.end - std::exchange(first, message.end);
     co_await append(message.json, message.digest);

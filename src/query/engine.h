@@ -6,6 +6,7 @@
 #include "partition/host/host.h"
 #include "query/exec/core/admission.h"
 #include "query/exec/core/memory.h"
+#include "query/exec/core/query_log.h"
 #include "query/exec/core/shuffle_buffer.h"
 #include "query/service.h"
 #include "query/wide_writes.h"
@@ -41,6 +42,7 @@ struct Engine {
   std::map<uint64_t, std::weak_ptr<QueryMemory>> memories;  // By Allowance::query.
   ShuffleBuffer shuffle_buffer{runtime()};
   Admission admission{runtime()};
+  QueryLog log{rpc};
   WideWrites wide_writes{runtime()};
   // Where the rows of running fragments go, by the number that the request carried.
   std::map<uint64_t, std::shared_ptr<Inbox>> inboxes;

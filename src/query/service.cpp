@@ -1,10 +1,14 @@
 #include "query/service.h"
 
 #include "base/stoppable.h"
+#include "catalog/model/row_security.h"
 #include "partition/host/disk_watch.h"
 #include "query/bind/binder.h"
+#include "query/bind/policies.h"
 #include "query/command/activity.h"
+#include "query/command/query_log_view.h"
 #include "query/command/rowset.h"
+#include "query/deadline.h"
 #include "query/engine.h"
 #include "query/exec/remote/delegation.h"
 #include "query/exec/remote/result_queue.h"
@@ -71,7 +75,8 @@ MemoryPtr Engine::memory_for(const Allowance& allowance) {
   std::erase_if(memories, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<QueryMemory>& known = memories[allowance.query];
   MemoryPtr memory = known.lock();
-  if (!memory) known = memory = std::make_shared<QueryMemory>(pool, allowance);
+  if (!memory)
+    known = memory = std::make_shared<QueryMemory>(pool, allowance, log.usage_of(allowance.statement));
   return memory;
 }
 
@@ -93,6 +98,7 @@ Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partition
     : engine_(std::make_unique<Engine>(rpc, catalog, partitions, feeds, windows)) {
   serve_queries(*engine_);
   add_system_views(*engine_);
+  add_query_log_view(*engine_);
   serve_activity(*engine_);
   serve_end_of_readers(*engine_);
 }
@@ -115,16 +121,47 @@ std::shared_ptr<SpillSpace> Service::spill_space() const { return engine_->pool-
 
 Task<> Service::cancel(int32_t pid, uint32_t key) { return cancel_by_key(*engine_, pid, key); }
 
-Task<> Service::add_filter(window::SubscribeRequest& request, std::string condition, std::string user) {
-  Binder binder{{.catalog = engine_->catalog.state(), .virtual_tables = &tables(), .user = std::move(user)}};
-  request.filters = co_await offload_stoppable(engine_->runtime(), Priority::kIntake,
-                                               [binder, condition, views = request.views]() mutable {
-                                                 const Statement filter = parse_row_filter(condition);
-                                                 std::map<uint32_t, Expr> filters;
-                                                 for (const window::ViewPtr& view : views)
-                                                   filters[view->id] = bind_row_filter(binder, filter, *view);
-                                                 return filters;
-                                               });
+Task<catalog::Restrictions> Service::add_filters(window::SubscribeRequest& request,
+                                                 std::optional<std::string> condition, std::string user) {
+  const CatalogPtr state = engine_->catalog.state();
+  std::vector<uint32_t> ids;
+  for (const window::ViewPtr& view : request.views) {
+    // Its policies are those of this catalog, and a filter goes by the places of its columns.
+    const window::ViewPtr present = state->views.find(view->id);
+    if (!present || present->columns.size() != view->columns.size())
+      throw Error(sqlstate::kUnavailable, "view \"{}\" has just been changed; try again", view->name);
+    if (!user.empty()) ids.push_back(view->id);
+  }
+  catalog::Restrictions restrictions = catalog::restrictions_of(*state, user, ids);
+  if (!condition && restrictions.each.empty()) co_return restrictions;
+  auto bind = [binder = Binder{{.catalog = state, .virtual_tables = &tables(), .user = std::move(user)}},
+               condition, restrictions, views = request.views]() mutable {
+    std::map<uint32_t, Expr> filters;
+    for (const catalog::Restriction& restriction : restrictions.each)
+      filters[restriction.relation] = bind_restriction(binder.environment, restriction);
+    const std::map<uint32_t, Expr> policies = filters;
+    if (!condition) return std::pair(filters, policies);
+    const Statement filter = parse_row_filter(*condition);
+    for (const window::ViewPtr& view : views)
+      add_subscribers_filter(filters, view->id, bind_row_filter(binder, filter, view->name, view->columns));
+    return std::pair(filters, policies);
+  };
+  std::tie(request.filters, request.policies) =
+      co_await offload_stoppable(engine_->runtime(), Priority::kIntake, std::move(bind));
+  co_return restrictions;
+}
+
+Task<> Service::within_limits(std::string user, Task<> work) {
+  Runtime& runtime = engine_->runtime();
+  const Limits limits = Limits::of(*engine_->catalog.state(), user);
+  const auto in_turn = [&]() -> Task<> {
+    Admission::Turn place;
+    if (limits.queries) place = co_await engine_->admission.enter_within_limit(user, *limits.queries);
+    co_await work;
+  };
+  co_await within(runtime,
+                  limits.statement_time.transform([&](Duration time) { return runtime.now() + time; }),
+                  in_turn());
 }
 
 }  // namespace millrace::query

@@ -11,6 +11,7 @@
 namespace millrace::catalog {
 class Service;
 struct PublicationDef;
+struct Restrictions;
 struct SourceDef;
 struct State;
 }  // namespace millrace::catalog
@@ -36,6 +37,7 @@ struct Viewer {
   std::string user;
   std::shared_ptr<const catalog::State> catalog;  // With the changes of the user's transaction.
   std::vector<std::string> search_path;           // The schemas in which the session looks for a name.
+  std::map<std::string, std::string> settings;    // The session's and the cluster's.
 };
 
 // A table whose rows are computed when a statement reads it.
@@ -46,6 +48,7 @@ struct VirtualTable {
   std::function<Task<Batch>(const Viewer&)> rows;
   // In place of that, if they may be too many to hold: gives a function for the next batch.
   std::function<std::function<Task<std::optional<Batch>>()>(const Viewer&)> batches;
+  bool is_new = false;  // The previous release lacks it, so it is refused until the upgrade is finalized.
 };
 
 // Throws if a subscription cannot have these options. Gives those of a new one their stored form.
@@ -72,9 +75,13 @@ class Service {
   // Ends the running statement of the session that has this pid and cancel key, on whichever node that is.
   Task<> cancel(int32_t pid, uint32_t key);
 
-  // Gives a request the filter that `condition`, in SQL, is for each of its views. Times without a zone are
-  // UTC.
-  Task<> add_filter(window::SubscribeRequest& request, std::string condition, std::string user);
+  // Gives each of a request's views the filter that the user's row policies make, and then `condition`, in
+  // SQL. Times without a zone are UTC. Returns the policies, for catalog::ReadRights. No user stands for a
+  // node.
+  Task<catalog::Restrictions> add_filters(window::SubscribeRequest& request,
+                                          std::optional<std::string> condition, std::string user);
+  // Runs a user's work that is no statement within their limits of time and of queries.
+  Task<> within_limits(std::string user, Task<> work);
 
  private:
   friend class Session;

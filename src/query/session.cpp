@@ -42,7 +42,7 @@ Environment environment_of(const SessionState& session) {
 
 Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment given, Statement statement) {
   session.check_login();
-  given.catalog = co_await session.draft.catalog();
+  co_await session.show_catalog_to(given);
   const size_t runs = std::max<size_t>(1, given.parameter_sets.size());
   const bool is_long = statement.text().size() * runs > kShortStatementBytes ||
                        !given.array_parameters.empty() || !given.catalog->plain_views.empty();
@@ -79,13 +79,16 @@ Task<std::shared_ptr<Bound>> bind(SessionState& session, Environment environment
     try {
       // Asking can bring a newer copy.
       while (true) {
-        const std::shared_ptr<Bound> bound = co_await bind_by_copy(session, environment, statement);
+        Environment unconfirmed = environment;
+        unconfirmed.may_be_stale = true;
+        const std::shared_ptr<Bound> bound =
+            co_await bind_by_copy(session, std::move(unconfirmed), statement);
         if (bound->binder.needs_confirmed_catalog) break;
         if (const Result<> confirmed = co_await confirm_reads(session, *bound); !confirmed) {
           doubt = fmt::format("and {}", confirmed.error().message());
           break;
         }
-        if (bound->binder.environment.catalog == co_await session.draft.catalog()) co_return bound;
+        if (bound->binder.environment.shared_catalog == co_await session.draft.catalog()) co_return bound;
         if (co_await session.engine.confirm_catalog())
           co_return co_await bind_by_copy(session, environment, statement);
       }
@@ -237,7 +240,7 @@ Column later_argument_of(Environment environment, const Node& node, Type type, b
 Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
   const PgQuery__ExecuteStmt& execute = *statement.tree().execute_stmt;
   Environment environment = environment_of(session);
-  environment.catalog = co_await session.draft.catalog();
+  co_await session.show_catalog_to(environment);
   environment.parameters.emplace();
   Prepared prepared = co_await load(session, execute.name);
   if (execute.n_params != prepared.parameter_types.size()) {
@@ -288,7 +291,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   co_await session.audit.note_bound(prepared.statement.tree(), bound->binder.environment);
   ExecutionPtr execution = co_await bound->command.run(session);
   if (*bound->binder.environment.context.has_used_now) session.effects.note_use_of_now();
-  if (session.audit.finish(!session.draft.empty())) co_await session.audit.saved();
+  if (session.audit.finish(session.has_changes())) co_await session.audit.saved();
   co_return execution;
 }
 
@@ -321,6 +324,7 @@ Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets
   Runtime& runtime = session.engine.runtime();
   session.note_statement();
   session.has_bound = false;
+  session.running.begin(prepared.statement);
   session.activity.start(prepared.statement, runtime.wall_time());
   runtime.metrics()["sql_statements_total"] += std::ssize(sets);
   return within(runtime, session.deadline(), run(session, std::move(prepared), std::move(sets)),
@@ -351,13 +355,20 @@ void Session::set_cancel_key(uint32_t key) { state_->activity.cancel_key = key; 
 
 void Session::audit_to(audit::Log* log, audit::Actor actor) { state_->audit.open(log, std::move(actor)); }
 
-void Session::audit_failure(const Error& cause, const Error& told) { state_->audit.fail(cause, told); }
+void Session::audit_failure(const Error& cause, const Error& told) {
+  state_->running.fail(told);
+  state_->audit.fail(cause, told);
+}
+
+void Session::log_as(std::optional<std::string_view> sql) { state_->running.log_as(sql); }
 
 Task<> Session::admit() {
   const CatalogPtr catalog = state_->engine.catalog.state();
   const std::string user = state_->login.user;
   const catalog::RoleOptions options = catalog::options_of_user(*catalog, user);
-  for (const auto& [name, value] : options.settings) set(name, value, true);
+  for (const auto& [name, value] : options.settings) {
+    if (!Settings::is_limit(name)) set(name, value, true);
+  }
   if (!options.connection_limit || catalog->allows(user, Right::kAdmin)) co_return;
   if (std::cmp_greater(co_await count_sessions(state_->engine, user), *options.connection_limit)) {
     const Error refusal(code::kTooManyConnections, "too many connections for role \"{}\"", user);
@@ -381,6 +392,7 @@ Task<> Session::await_edits() {
 }
 
 void Session::note_success() {
+  state_->running.end();
   for (const auto& [name, cursor] : state_->cursors) cursor->is_fetching = false;
   for (Rowset* rows : state_->rowsets) rows->note_suspended();
 }
@@ -397,6 +409,7 @@ void Session::on_interrupt(std::function<void(Interrupt)> handler) { state_->int
 
 Task<Prepared> Session::prepare(Statement statement, ParameterTypes parameter_types, ArrayParameters arrays) {
   state_->note_statement();
+  state_->running.prepare(statement);
   return describe(*state_, std::move(statement), std::move(parameter_types), std::move(arrays));
 }
 
@@ -458,11 +471,11 @@ void Session::set(std::string_view name, std::string_view value, bool as_default
 }
 
 std::map<std::string, std::string> Session::take_changed_settings() {
+  std::map<std::string, std::string> now = state_->settings.reported();
   std::map<std::string, std::string> changed;
-  for (const auto& [name, value] : state_->settings.reported()) {
-    const auto [reported, is_new] = state_->reported_settings.emplace(name, value);
-    if (is_new || std::exchange(reported->second, value) != value) changed.emplace(name, value);
-  }
+  if (now == state_->reported_settings) return changed;
+  std::ranges::set_difference(now, state_->reported_settings, std::inserter(changed, changed.end()));
+  state_->reported_settings = std::move(now);
   return changed;
 }
 

@@ -60,7 +60,8 @@ class Session {
   void prolong_group();
   // Call for every error that the client is sent, wherever it arose. It undoes the transaction's changes.
   void note_failure();
-  // Likewise, and before that. It tells the audit log, in which a refusal stays one whatever is `told`.
+  // Likewise, and before that. It tells the query log, and the audit log, in which a refusal stays one
+  // whatever is `told`.
   void audit_failure(const Error& cause, const Error& told);
   // Call before that. An error that would hide changes of records, or invite a harmful retry, becomes 40003.
   // Unless the client `can_roll_back`, a block has no other way to tell what stays.
@@ -73,6 +74,9 @@ class Session {
   // than when a call began, the call's own outcome is the only true one: a cancel or a timeout must wait for
   // it.
   uint64_t commits() const;
+
+  // For a statement that runs in place of the client's own: what the query log says instead, if anything.
+  void log_as(std::optional<std::string_view> sql);
 
   // Whether the last statement got past binding. One that failed before that has had no effect at all.
   bool has_bound() const;
@@ -118,7 +122,8 @@ class Session {
   Task<> admit();
   // How long the client may now stay silent, and the error that ends the session after that.
   std::optional<std::pair<Duration, Error>> idle_limit() const;
-  // A request has been answered, so no later error spoils the cursors that it has read from.
+  // A request has been answered, so its statement has ended, and no later error spoils the cursors that it
+  // has read from.
   void note_success();
   // The client has had all its answers.
   void note_idle();

@@ -16,8 +16,8 @@ SessionMemory::Held SessionMemory::hold(size_t bytes, Use use) {
   const bool must_go_on = use == Use::kGoingOn && bytes <= free_bytes && all < 2 * bytes_max;
   if (!must_go_on && all + bytes > bytes_max && all > bytes_max / 5 * 4 && *own_bytes_ + bytes > free_bytes) {
     throw Error(sqlstate::kOutOfMemory,
-                "prepared statements, portals, cursors and savepoints use all of a node's {} MiB of memory "
-                "for them; close some",
+                "temporary tables, prepared statements, portals, cursors and savepoints use all of a node's "
+                "{} MiB of memory for them; close some",
                 bytes_max >> 20);
   }
   MemoryCharge charge(budget_);

@@ -1,4 +1,5 @@
-// What sessions keep between their statements: prepared statements, portals, cursors and savepoints.
+// What sessions keep between their statements: prepared statements, portals, cursors, savepoints and
+// temporary tables.
 #pragma once
 
 #include "base/runtime.h"

@@ -13,6 +13,7 @@
 
 #include "base/finalized.h"
 #include "catalog/model/state.h"
+#include "format/identifiers.h"
 #include "format/parse.h"
 #include "query/parse/errors.h"
 #include "query/pooled_zone.h"
@@ -49,6 +50,7 @@ struct Unit {
 constexpr std::array<Unit, 5> kMilliseconds{
     {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}}};
 constexpr std::array<Unit, 3> kKilobytes{{{"GB", 1 << 20}, {"MB", 1 << 10}, {"kB", 1}}};
+constexpr std::array<Unit, 1> kCount{{{"", 1}}};
 
 std::optional<int64_t> parse_amount(std::string_view text, std::span<const Unit> units) {
   double number = 0;
@@ -101,6 +103,11 @@ std::optional<std::string> encoding(std::string_view text) {
   return one_of(text, {"utf8", "utf-8", "'utf-8'", "unicode"}) ? std::optional("UTF8") : std::nullopt;
 }
 
+std::optional<std::string> bytea_output(std::string_view text) {
+  refuse_if(lower(text) == "escape", "bytea_output = escape");
+  return one_of(text, {"hex"});
+}
+
 // The style can only be ISO, and the order may be left out.
 std::optional<std::string> date_style(std::string_view text) {
   std::set<std::string_view> orders;
@@ -151,36 +158,13 @@ std::optional<std::string> float_digits(std::string_view text) {
 
 // Names with commas between them, each quoted as in SQL or else taken in lower case.
 std::optional<std::vector<std::string>> parse_names(std::string_view text) {
-  std::vector<std::string> names;
-  const auto skip_spaces = [&] {
-    text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
-  };
-  skip_spaces();
-  for (bool has_more = !text.empty(); has_more;) {
-    std::string& name = names.emplace_back();
-    if (!text.starts_with('"')) {
-      const std::string_view word = text.substr(0, text.find(','));
-      text.remove_prefix(word.size());
-      name = lower(word);
-      absl::StripTrailingAsciiWhitespace(&name);
-      if (name.empty()) return std::nullopt;
-    }
-    while (text.starts_with('"')) {
-      const size_t end = text.find('"', 1);
-      if (end == std::string_view::npos) return std::nullopt;
-      name += text.substr(1, end - 1);
-      text.remove_prefix(end + 1);
-      if (text.starts_with('"')) name += '"';
-    }
+  std::optional<std::vector<std::string>> names = format::parse_identifiers(text, ',');
+  if (!names) return std::nullopt;
+  for (std::string& name : *names) {
     // SQL has cut the schema's own name, between two characters.
     size_t size = std::min(name.size(), catalog::kSqlNameBytesMax);
     while (size > 0 && size < name.size() && (name[size] & 0xC0) == 0x80) --size;
     name.resize(size);
-    skip_spaces();
-    has_more = !text.empty();
-    if (has_more && !text.starts_with(',')) return std::nullopt;
-    text.remove_prefix(has_more ? 1 : 0);
-    skip_spaces();
   }
   return names;
 }
@@ -197,7 +181,7 @@ std::optional<std::string> schemas(std::string_view text) {
 
 constexpr auto kDefinitions = std::to_array<Definition>({
     {"application_name", "", anything, true},
-    {"bytea_output", "hex", anything},
+    {"bytea_output", "hex", bytea_output},
     {"check_function_bodies", "on", on_or_off},
     {"client_encoding", "UTF8", encoding, true},
     {"client_min_messages", "notice", message_level},
@@ -216,6 +200,9 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"max_identifier_length", "63", nullptr},
     {"millrace.allow_incomplete", "off", on_or_off},
     {"millrace.feed", "", anything},
+    {"millrace.max_queries", "0", amount<kCount>},
+    {"millrace.max_query_memory", "0", amount<kKilobytes>},
+    {"millrace.max_statement_time", "0", amount<kMilliseconds>},
     {"millrace.on_error", "error", [](std::string_view text) { return one_of(text, {"error", "aside"}); }},
     {"millrace.query_memory", "0", amount<kKilobytes>},
     {"millrace.resend", "off", on_or_off},
@@ -236,7 +223,10 @@ constexpr auto kDefinitions = std::to_array<Definition>({
 
 const Definition* find_definition(std::string_view name) {
   const auto found = std::ranges::find_if(kDefinitions, [&](const Definition& each) {
-    return absl::EqualsIgnoreCase({each.name.data(), each.name.size()}, {name.data(), name.size()});
+    // Each statement looks up a dozen settings, and comparing without case is slow.
+    return each.name.size() == name.size() &&
+           (each.name == name ||
+            absl::EqualsIgnoreCase({each.name.data(), each.name.size()}, {name.data(), name.size()}));
   });
   return found == kDefinitions.end() ? nullptr : &*found;
 }
@@ -248,12 +238,20 @@ const Definition& definition_of(std::string_view name) {
   throw Error(code::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
 }
 
-}  // namespace
+using Layer = std::map<std::string, std::string>;
 
-void Settings::set(std::string_view name, std::string_view value, bool as_default) {
+// A layer has few entries, and its find() would need a copy of the name.
+std::string_view value_in(const Layer& values, const Layer& defaults, const Definition& definition) {
+  for (const Layer* layer : {&values, &defaults}) {
+    for (const auto& [name, value] : *layer) {
+      if (name == definition.name) return value;
+    }
+  }
+  return definition.initial;
+}
+
+std::string checked_value(const Definition& definition, std::string_view value) {
   constexpr size_t kValueBytesMax = 1024;
-  refuse_if(name.contains('.') && !lower(name).starts_with("millrace."), "a setting of one's own");
-  const Definition& definition = definition_of(name);
   if (!definition.check)
     throw Error(code::kFixedSetting, "parameter \"{}\" cannot be changed", definition.name);
   std::optional<std::string> checked =
@@ -262,8 +260,46 @@ void Settings::set(std::string_view name, std::string_view value, bool as_defaul
     throw Error(sqlstate::kInvalidParameter, "invalid or unsupported value for parameter \"{}\": \"{}\"",
                 definition.name, value.substr(0, kValueBytesMax));
   }
+  return std::move(*checked);
+}
+
+}  // namespace
+
+void Settings::set(std::string_view name, std::string_view value, bool as_default) {
+  refuse_if(lower(name).starts_with("oidc."), "changing this setting other than by ALTER SYSTEM");
+  refuse_if(name.contains('.') && !lower(name).starts_with("millrace."), "a setting of one's own");
+  const Definition& definition = definition_of(name);
+  if (definition.name.starts_with(catalog::kLimitPrefix)) {
+    throw Error(sqlstate::kNotAllowed,
+                "permission denied to set parameter \"{}\": an administrator sets a limit, with ALTER ROLE",
+                definition.name);
+  }
+  std::string checked = checked_value(definition, value);
   if (definition.check == date_style && checked == "ISO") checked = show(name);  // The order stays.
-  (as_default ? defaults_ : values_)[std::string(definition.name)] = std::move(*checked);
+  (as_default ? defaults_ : values_)[std::string(definition.name)] = std::move(checked);
+}
+
+void Settings::show_limits(const std::map<std::string, std::string>& limits) {
+  std::erase_if(defaults_,
+                [](const auto& setting) { return setting.first.starts_with(catalog::kLimitPrefix); });
+  for (const auto& [name, stored] : limits) defaults_[name] = shown(name, stored);
+}
+
+bool Settings::is_limit(std::string_view name) { return lower(name).starts_with(catalog::kLimitPrefix); }
+
+std::optional<std::string> Settings::stored_limit(std::string_view name, std::string_view value) {
+  const Definition& definition = definition_of(name);
+  const std::string checked = checked_value(definition, value);
+  // The units of time and of memory have no name in common.
+  const int64_t count =
+      *parse_amount(checked, kMilliseconds).or_else([&] { return parse_amount(checked, kKilobytes); });
+  if (count > 0) return std::to_string(count);
+  // What only rounds to zero was meant as the strictest limit, and not as none.
+  return value.find_first_of("123456789") != std::string_view::npos ? std::optional("1") : std::nullopt;
+}
+
+std::string Settings::shown(std::string_view name, const std::string& stored) {
+  return is_limit(name) ? checked_value(definition_of(name), stored) : stored;
 }
 
 void Settings::reset(std::string_view name) { values_.erase(spelling(name)); }
@@ -284,12 +320,7 @@ std::string Settings::show(std::string_view name) const {
 }
 
 std::string Settings::value_of(std::string_view name) const {
-  const Definition& definition = definition_of(name);
-  for (const auto* layer : {&values_, &defaults_}) {
-    if (const auto found = layer->find(std::string(definition.name)); found != layer->end())
-      return found->second;
-  }
-  return std::string(definition.initial);
+  return std::string(value_in(values_, defaults_, definition_of(name)));
 }
 
 std::map<std::string, std::string> Settings::all() const {
@@ -301,7 +332,8 @@ std::map<std::string, std::string> Settings::all() const {
 std::map<std::string, std::string> Settings::reported() const {
   std::map<std::string, std::string> settings;
   for (const Definition& definition : kDefinitions) {
-    if (definition.reported) settings.emplace(definition.name, value_of(definition.name));
+    if (definition.reported)
+      settings.emplace_hint(settings.end(), definition.name, value_in(values_, defaults_, definition));
   }
   std::string& time_zone = settings.at("TimeZone");
   if (values_.contains("TimeZone") && time_zone == "UTC") time_zone = kStatedUtc;

@@ -19,6 +19,14 @@ class Settings {
   void reset(std::string_view name);
   void reset_all() { values_.clear(); }
 
+  // set() refuses a limit. This gives the values that SHOW has for them, in their stored form.
+  void show_limits(const std::map<std::string, std::string>& limits);
+  static bool is_limit(std::string_view name);
+  // A limit's value as a number of its least unit. Nothing for zero, which sets no limit.
+  static std::optional<std::string> stored_limit(std::string_view name, std::string_view value);
+  // The value of a role's setting, as SHOW gives it.
+  static std::string shown(std::string_view name, const std::string& stored);
+
   bool has(std::string_view name) const;
   std::string show(std::string_view name) const;
   // By the names that PostgreSQL spells them with.

@@ -9,6 +9,7 @@
 
 #include "query/parse/errors.h"
 #include "query/parse/syntax.h"
+#include "query/parse/syntax_error.h"
 
 namespace millrace::query {
 namespace {
@@ -22,14 +23,40 @@ const uint8_t* bytes_of(const PgQueryProtobuf& buffer) {
   return reinterpret_cast<const uint8_t*>(buffer.data);
 }
 
-// What it allocates can be freed by the default allocator.
-ProtobufCAllocator counting_into(size_t& bytes) {
-  const auto allocate = [](void* count, size_t size) {
-    *static_cast<size_t*>(count) += size;
-    return std::malloc(size);
+// The memory of a parse tree, which is all freed at once. Protobuf's own way of freeing looks at each of
+// the 240 fields of every node.
+class TreeMemory {
+ public:
+  ProtobufCAllocator allocator() {
+    return {[](void* self, size_t size) { return static_cast<TreeMemory*>(self)->allocate(size); },
+            [](void*, void*) {}, this};
+  }
+  size_t bytes() const { return bytes_; }
+
+ private:
+  struct Free {
+    void operator()(char* block) const { std::free(block); }
   };
-  return {allocate, [](void*, void* block) { std::free(block); }, &bytes};
-}
+
+  // Null if there is no memory, as Protobuf expects.
+  void* allocate(size_t size) {
+    constexpr size_t kAlignment = alignof(uint64_t);  // No field needs more.
+    constexpr size_t kBlockBytesMin = 512;
+    size = (std::max<size_t>(size, 1) + kAlignment - 1) / kAlignment * kAlignment;
+    if (size > spare_.size()) {
+      const size_t block_bytes = std::max({size, kBlockBytesMin, bytes_ / 8});
+      char* const block = blocks_.emplace_back(static_cast<char*>(std::malloc(block_bytes))).get();
+      if (block == nullptr) return nullptr;
+      spare_ = {block, block_bytes};
+      bytes_ += block_bytes;
+    }
+    return std::exchange(spare_, spare_.subspan(size)).data();
+  }
+
+  std::vector<std::unique_ptr<char, Free>> blocks_;
+  std::span<char> spare_;  // The rest of the last block.
+  size_t bytes_ = 0;
+};
 
 // An upper bound on the depth of a statement's tree, from its tokens alone.
 class DepthGauge {
@@ -129,6 +156,17 @@ std::string problem_in(std::string_view sql, const PgQueryError* error) {
   return fmt::format("{} at character {}", message.substr(0, quote), error->cursorpos);
 }
 
+// The parser counts the characters of `parsed`, which has a space for each byte of a comment in `sql`.
+SyntaxError syntax_error(std::string_view sql, std::string_view parsed, const PgQueryError* error) {
+  const auto begins_character = [](char byte) { return (byte & 0xC0) != 0x80; };
+  size_t at = 0;
+  for (int left = error != nullptr ? error->cursorpos : 0; at < parsed.size(); ++at) {
+    if (begins_character(parsed[at]) && --left <= 0) break;
+  }
+  return {Error(code::kSyntax, "{}", problem_in(sql, error)),
+          1 + static_cast<size_t>(std::ranges::count_if(sql.substr(0, at), begins_character))};
+}
+
 // The text for the parser: of a depth that it can bear, and without comments, which it does not allow between
 // some keywords, as in NOT /* c */ IN. Nor does it know OR REPLACE before MATERIALIZED, so that goes too, and
 // `replacements` gets its places. Those are the same as in `sql`.
@@ -136,11 +174,11 @@ std::string checked(std::string sql, DepthGauge& gauge, std::vector<size_t>& rep
   constexpr std::array kReplacement{PG_QUERY__TOKEN__CREATE, PG_QUERY__TOKEN__OR, PG_QUERY__TOKEN__REPLACE,
                                     PG_QUERY__TOKEN__MATERIALIZED, PG_QUERY__TOKEN__VIEW};
   const PgQueryScanResult scan = pg_query_scan(sql.c_str());
-  const std::string problem = problem_in(sql, scan.error);
+  const SyntaxError problem = syntax_error(sql, sql, scan.error);
   const Unpacked<PgQuery__ScanResult, pg_query__scan_result__free_unpacked> scanned(
       scan.error ? nullptr : pg_query__scan_result__unpack(nullptr, scan.pbuf.len, bytes_of(scan.pbuf)));
   pg_query_free_scan_result(scan);
-  if (!scanned) throw Error(code::kSyntax, "{}", problem);
+  if (!scanned) throw SyntaxError(problem);
   std::vector<const PgQuery__ScanToken*> words;
   for (const PgQuery__ScanToken* token : std::span(scanned->tokens, scanned->n_tokens)) {
     if (token->token == PG_QUERY__TOKEN__SQL_COMMENT || token->token == PG_QUERY__TOKEN__C_COMMENT) {
@@ -163,8 +201,8 @@ std::string checked(std::string sql, DepthGauge& gauge, std::vector<size_t>& rep
 struct Statement::Script {
   std::string text;
   std::vector<size_t> replacements;
-  size_t tree_bytes = 0;
-  Unpacked<PgQuery__ParseResult, pg_query__parse_result__free_unpacked> tree;
+  TreeMemory memory;
+  const PgQuery__ParseResult* tree = nullptr;  // In `memory`.
 };
 
 std::vector<Statement> Statement::parse(std::string_view sql) {
@@ -177,17 +215,18 @@ std::vector<Statement> Statement::parse(std::string_view sql) {
   const bool is_harmless = sql.size() < kDepthMax && !sql.contains("--") && !sql.contains("/*") &&
                            !absl::AsciiStrToLower(script->text).contains("materialized");
   DepthGauge gauge;
-  const PgQueryProtobufParseResult parsed = pg_query_parse_protobuf(
-      (is_harmless ? script->text : checked(script->text, gauge, script->replacements)).c_str());
-  const std::string problem = problem_in(sql, parsed.error);
+  const std::string text = is_harmless ? script->text : checked(script->text, gauge, script->replacements);
+  const PgQueryProtobufParseResult parsed = pg_query_parse_protobuf(text.c_str());
+  const SyntaxError problem = syntax_error(sql, text, parsed.error);
   if (!parsed.error) {
-    ProtobufCAllocator allocator = counting_into(script->tree_bytes);
-    script->tree.reset(
-        pg_query__parse_result__unpack(&allocator, parsed.parse_tree.len, bytes_of(parsed.parse_tree)));
+    ProtobufCAllocator allocator = script->memory.allocator();
+    script->tree =
+        pg_query__parse_result__unpack(&allocator, parsed.parse_tree.len, bytes_of(parsed.parse_tree));
   }
   pg_query_free_protobuf_parse_result(parsed);
-  if (!script->tree && absl::AsciiStrToLower(problem).contains("at or near \"asof\"")) throw asof_join();
-  if (!script->tree) throw Error(code::kSyntax, "{}", problem);
+  if (!script->tree && absl::AsciiStrToLower(problem.message()).contains("at or near \"asof\""))
+    throw asof_join();
+  if (!script->tree) throw SyntaxError(problem);
 
   std::vector<Statement> statements;
   for (const PgQuery__RawStmt* raw : std::span(script->tree->stmts, script->tree->n_stmts)) {
@@ -253,6 +292,8 @@ size_t Statement::depth() const {
   return gauge.deepest();
 }
 
-size_t Statement::memory_bytes() const { return script_ ? script_->text.size() + script_->tree_bytes : 0; }
+size_t Statement::memory_bytes() const {
+  return script_ ? script_->text.size() + script_->memory.bytes() : 0;
+}
 
 }  // namespace millrace::query

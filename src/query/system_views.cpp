@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "catalog/model/rollups.h"
+#include "catalog/model/row_security.h"
 #include "column/builder.h"
 #include "erasure/listing.h"
 #include "partition/clock/client.h"
@@ -52,17 +53,26 @@ Task<std::map<ReplicaKey, ReplicaStatus>> find_replicas(Engine& engine) {
   co_return replicas;
 }
 
+// Saved windows go by the rights on their view.
+uint32_t relation_of(const partition::TableDef& table) {
+  return table.rollup ? table.rollup->view : table.id;
+}
+
 std::vector<partition::TablePtr> readable_tables(const Engine& engine, const std::string& user) {
   const std::shared_ptr<const catalog::State> state = engine.catalog.state();
   std::vector<partition::TablePtr> tables;
   for (const auto& [name, table] : state->tables) {
-    if (state->allows(user, Right::kRead, table->rollup ? table->rollup->view : table->id))
-      tables.push_back(table);
+    if (state->allows(user, Right::kRead, relation_of(*table))) tables.push_back(table);
   }
   return tables;
 }
 
 Expr number(uint64_t value) { return expr::constant(expr::kBigint, static_cast<int64_t>(value)); }
+// A count or a size would tell of rows that a policy hides.
+Expr amount(const Engine& engine, const std::string& user, uint32_t relation, uint64_t value) {
+  return catalog::is_restricted(*engine.catalog.state(), user, relation) ? expr::null(expr::kBigint)
+                                                                         : number(value);
+}
 Expr integer(size_t value) { return expr::constant(expr::kInteger, static_cast<int32_t>(value)); }
 Expr text_or_null(const std::string& text) {
   return text.empty() ? expr::null(expr::kText) : expr::text(text);
@@ -100,7 +110,9 @@ Task<Table> replicas(Engine& engine, std::string user) {
         const auto entry = found.find({table->id, id, node});
         const ReplicaStatus replica = entry == found.end() ? ReplicaStatus{.role = "down"} : entry->second;
         rows.push_back({expr::text(table->name), integer(id), expr::text(node), expr::text(replica.role),
-                        expr::text(replica.waiting_for), number(replica.records), number(replica.bytes)});
+                        expr::text(replica.waiting_for),
+                        amount(engine, user, relation_of(*table), replica.records),
+                        amount(engine, user, relation_of(*table), replica.bytes)});
       }
     }
   }
@@ -163,10 +175,11 @@ Task<Table> tables(Engine& engine, std::string user) {
   for (size_t i = 0; i < all.size(); ++i) {
     const partition::TablePtr& table = all[i];
     const ReplicaStatus total = sum_partitions(*table, found);
+    const auto size = [&](uint64_t value) { return amount(engine, user, relation_of(*table), value); };
     const partition::ClockReading& clock = readings[i] ? *readings[i] : unknown;
     rows.push_back(
-        {expr::text(table->name), time(clock.marks.watermark), number(total.records), number(total.bytes),
-         number(total.components), number(total.merge_backlog_bytes), integer(table->partitions.size()),
+        {expr::text(table->name), time(clock.marks.watermark), size(total.records), size(total.bytes),
+         size(total.components), size(total.merge_backlog_bytes), integer(table->partitions.size()),
          expr::text(table->schema[table->event_time].name), interval(table->options.lateness),
          interval(table->options.retention),
          time(clock.marks.cutoff == kBeginningOfTime ? std::nullopt : std::optional(clock.marks.cutoff)),
@@ -215,18 +228,19 @@ Task<Table> views(Engine& engine, std::string user) {
     const partition::TablePtr saved = catalog::saved_windows_of(*state, status.view->id);
     // The nodes that read a view without panes report to its merger, which may be missing.
     const auto if_measured = [&](Expr value) {
-      return status.pane_set == "none" && !status.finals_behind ? expr::null(value.type) : value;
+      const bool has_no_set = status.pane_set.empty() || status.pane_set == "none";  // Or no merger answers.
+      return has_no_set && !status.finals_behind ? expr::null(value.type) : value;
     };
-    rows.push_back({expr::text(status.view->name), expr::text(status.pane_set), time(status.final_through),
-                    number(status.subscribers), expr::text(table->name), expr::text(status.merger),
-                    expr::text(status.view->sql), interval(saved ? saved->rollup->retention : std::nullopt),
-                    time(saved ? status.saved_through : std::nullopt),
-                    time(saved ? status.old_meaning_before : std::nullopt),
-                    if_measured(interval(status.finals_behind)),
-                    if_measured(expr::constant(expr::kDouble,
-                                               std::chrono::duration<double>(status.processor_time).count())),
-                    if_measured(number(status.memory_bytes)), text_or_null(status.suspended_for),
-                    text_or_null(state->name_of(status.view->source).value_or(""))});
+    rows.push_back(
+        {expr::text(status.view->name), expr::text(status.pane_set), time(status.final_through),
+         number(status.subscribers), expr::text(table->name), expr::text(status.merger),
+         expr::text(status.view->sql), interval(saved ? saved->rollup->retention : std::nullopt),
+         time(saved ? status.saved_through : std::nullopt),
+         time(saved ? status.old_meaning_before : std::nullopt), if_measured(interval(status.finals_behind)),
+         if_measured(
+             expr::constant(expr::kDouble, std::chrono::duration<double>(status.processor_time).count())),
+         if_measured(amount(engine, user, status.view->id, status.memory_bytes)),
+         text_or_null(status.suspended_for), text_or_null(state->name_of(status.view->source).value_or(""))});
   }
   co_return rows;
 }
@@ -243,7 +257,7 @@ Task<Table> shards(Engine& engine, std::string user) {
     if (!table || !state->allows(user, Right::kRead, table->id)) continue;
     rows.push_back({expr::text(table->name), number(status.shard), expr::text(status.merger),
                     listed(status.followers), listed(status.gatherers), listed(status.combiners),
-                    number(status.memory_bytes), interval(status.finals_behind)});
+                    amount(engine, user, table->id, status.memory_bytes), interval(status.finals_behind)});
   }
   co_return rows;
 }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 
 namespace millrace {
 namespace {
@@ -82,7 +83,7 @@ class Transfer {
   void set_security() {
     set(CURLOPT_PROTOCOLS_STR, "http,https");
     // A proxy that the environment names would take these for itself.
-    for (const char* loopback : {"://127.0.0.1:", "://localhost:", "://[::1]:"}) {
+    for (const char* loopback : {"://127.", "://localhost:", "://localhost/", "://[::1]"}) {
       if (request_.url.find(loopback) == request_.url.find(':')) set(CURLOPT_PROXY, "");
     }
     if (!request_.user.empty()) {
@@ -90,11 +91,19 @@ class Transfer {
       set(CURLOPT_PASSWORD, request_.password.c_str());
     }
     if (!request_.signed_for.empty()) set(CURLOPT_AWS_SIGV4, request_.signed_for.c_str());
-    if (request_.authorities.empty()) return;
+    if (request_.authorities.empty()) return trust_system();
     std::string pem = request_.authorities;
     curl_blob authorities{pem.data(), pem.size(), CURL_BLOB_COPY};
     set(CURLOPT_CAINFO_BLOB, &authorities);
     set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+  }
+
+  // libcurl has Debian's places built in, and unlike OpenSSL and the curl program it reads no variable.
+  void trust_system() {
+    for (const auto& [variable, option] :
+         {std::pair{"SSL_CERT_FILE", CURLOPT_CAINFO}, std::pair{"SSL_CERT_DIR", CURLOPT_CAPATH}}) {
+      if (const char* place = std::getenv(variable); place != nullptr && *place != '\0') set(option, place);
+    }
   }
 
   void set_limits() {

@@ -71,15 +71,25 @@ void WorkerPool::submit(Priority priority, Callback work) {
   std::unique_lock lock(mutex_);
   if (stopping_) return;
   queues_[static_cast<size_t>(priority)].push_back({submitted_++, std::move(work)});
-  if (!idle_.empty()) {
-    Worker& worker = *idle_.back();
-    idle_.pop_back();
-    worker.woken = true;
-    lock.unlock();
-    worker.wake.notify_one();
-  } else if (in_place_ < threads_max_) {
-    add_worker();
+  call_worker(lock);
+}
+
+// One at a time: it calls the next if it finds more jobs than its own. A burst of short jobs then wakes a few
+// threads, and not one for each. It releases the lock.
+void WorkerPool::call_worker(std::unique_lock<std::mutex>& lock) {
+  Worker* called = nullptr;
+  if (taken_ < submitted_ && called_ == 0) {
+    if (!idle_.empty()) {
+      called = idle_.back();
+      idle_.pop_back();
+      called->woken = true;
+      ++called_;
+    } else if (in_place_ < threads_max_) {
+      add_worker();
+    }
   }
+  lock.unlock();
+  if (called != nullptr) called->wake.notify_one();
 }
 
 void WorkerPool::add_worker() {
@@ -90,6 +100,7 @@ void WorkerPool::add_worker() {
   Worker& worker = workers_.emplace_back();
   worker.thread = std::thread([this, &worker] { this->work(worker); });
   ++in_place_;
+  ++called_;
 }
 
 bool WorkerPool::step_aside() {
@@ -121,14 +132,16 @@ void WorkerPool::work(Worker& worker) {
   if (niceness_ > 0) setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, getpid()) + niceness_);
 
   std::unique_lock lock(mutex_);
+  --called_;
   while (!stopping_) {
     if (taken_ == submitted_) {
       idle_.push_back(&worker);
       worker.wake.wait(lock, [&] { return std::exchange(worker.woken, false) || stopping_; });
+      --called_;
       continue;
     }
     Callback job = take();
-    lock.unlock();
+    call_worker(lock);
     Watch watch(*this);
     std::exchange(job, {})();
     lock.lock();

@@ -41,6 +41,7 @@ class WorkerPool {
 
   class Watch;
 
+  void call_worker(std::unique_lock<std::mutex>& lock);
   void add_worker();
   // False if too many have done so.
   bool step_aside();
@@ -62,6 +63,7 @@ class WorkerPool {
   std::list<Worker> workers_;
   size_t in_place_ = 0;
   size_t aside_ = 0;
+  size_t called_ = 0;  // Woken or started, and yet to look at the queues.
   std::vector<Worker*> idle_;
 };
 

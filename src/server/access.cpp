@@ -6,6 +6,7 @@
 #include <openssl/sha.h>
 
 #include "catalog/service.h"
+#include "server/oidc/provider.h"
 
 namespace millrace::server {
 namespace {
@@ -44,6 +45,19 @@ bool needs_login(const catalog::State& catalog, Channel channel) {
   if (!channel.encrypted) throw Error(kRefusedClient, "clients on other machines must use TLS");
   if (!has_users) throw Error(kRefusedClient, "until a user exists, only clients on loopback are served");
   return true;
+}
+
+bool has_single_sign_on(const Services& services) {
+  return services.provider != nullptr && services.provider->settings().is_on();
+}
+
+Task<catalog::Login> sign_on(const Services& services, std::string token, bool must_confirm) {
+  try {
+    co_return co_await services.provider->log_in(std::move(token), must_confirm);
+  } catch (const Error& error) {
+    if (error.is(sqlstate::kWrongPassword)) ++services.runtime.metrics()[catalog::kFailedLoginsMetric];
+    throw;
+  }
 }
 
 Task<std::shared_ptr<const catalog::User>> find_user(const Services& services, std::string name) {

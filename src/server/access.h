@@ -14,6 +14,11 @@ void require_ready(const Services& services);
 // Whether this client has to log in. Throws if it may not even try: off loopback that takes TLS and users.
 bool needs_login(const catalog::State& catalog, Channel channel);
 
+// Whether the cluster takes tokens of an identity provider.
+bool has_single_sign_on(const Services& services);
+// The login that such a token gives. See oidc::Provider::log_in().
+Task<catalog::Login> sign_on(const Services& services, std::string token, bool must_confirm = true);
+
 // Null if there is none, even after catching up with the catalog.
 Task<std::shared_ptr<const catalog::User>> find_user(const Services& services, std::string name);
 

@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "format/parse.h"
 #include "format/readers/cells.h"
+#include "format/readers/plain_columns.h"
 #include "query/command/record_sizes.h"
 #include "query/settings.h"
 #include "server/pg/types.h"
@@ -26,16 +27,17 @@ class Inserted final : public query::Execution {
 };
 
 // Reads "(1, 'a'), (2, NULL);". It takes only literals that mean for their column what the same text means in
-// a COPY, and throws at anything else.
+// a COPY, and throws at anything else. As there, some rows are cut into cells and then parsed by the column.
 class TupleReader {
  public:
   // `needs_offset` is the event time's column, if no zone has been given.
-  TupleReader(std::string_view text, const Schema& columns, std::optional<size_t> needs_offset,
+  TupleReader(const Bytes& text, const Schema& columns, std::optional<size_t> needs_offset,
               const format::Options& options)
-      : rest_(text),
+      : rest_(text.view()),
         columns_(columns),
         needs_offset_(needs_offset),
         options_(options),
+        strings_(columns.size()),
         rows_(types_of(columns)) {
     for (const Field& column : columns) parsers_.emplace_back(column.type, options);
   }
@@ -43,13 +45,16 @@ class TupleReader {
   Batch read() {
     do {
       for (size_t column = 0; column < columns_.size(); ++column) {
-        require(take(column == 0 ? "(" : ","));
-        read_value(column);
+        require(take(column == 0 ? '(' : ','));
+        const std::string_view cell = take_value(columns_[column]);
+        cells_.push_back(cell);
       }
-      require(take(")"));
-    } while (take(","));
-    take(";");
+      require(take(')'));
+      if (cells_.size() == format::CellColumn::kRowsMax * columns_.size()) parse_cells();
+    } while (take(','));
+    take(';');
     require(format::trim(rest_).empty());
+    parse_cells();
     return rows_.view();
   }
 
@@ -58,33 +63,75 @@ class TupleReader {
     if (!holds) throw Error(sqlstate::kUnsupported, "not a plain INSERT");
   }
 
+  void skip_spaces() {
+    while (!rest_.empty() && rest_.front() != '\v' && format::is_space(rest_.front())) rest_.remove_prefix(1);
+  }
+
+  bool take(char mark) {
+    if (!rest_.starts_with(mark)) skip_spaces();
+    const bool found = rest_.starts_with(mark);
+    if (found) rest_.remove_prefix(1);
+    return found;
+  }
+
   // `word` is in lower case. Whatever follows a value must be punctuation, so a longer word is never taken
   // for this one.
   bool take(std::string_view word) {
-    while (!rest_.empty() && rest_.front() != '\v' && format::is_space(rest_.front())) rest_.remove_prefix(1);
+    skip_spaces();
     const bool found = std::ranges::equal(rest_.substr(0, word.size()), word, {}, absl::ascii_tolower);
     if (found) rest_.remove_prefix(word.size());
     return found;
   }
 
-  void read_value(size_t column) {
-    const Type type = columns_[column].type;
-    ColumnBuilder& out = rows_[column];
-    if (take("'")) {
+  // As in format::CellColumn.
+  std::string_view take_value(const Field& column) {
+    if (take('\'')) {
       const std::string_view text = take_string();
-      type.id == TypeId::kTimestamp ? out.add(read_time(text, column)) : parsers_[column].append(text, out);
-      require(!take("::") || take(pg::wire_type_of(type).name));
-    } else if (take("null")) {
-      require(!columns_[column].not_null);
-      out.add_null();
-    } else if (type.id == TypeId::kBoolean) {
-      const bool truth = take("true");
-      require(truth || take("false"));
-      out.add<uint8_t>(truth);
-    } else {
-      require(format::is_number(type));
-      parsers_[column].append(take_number(), out);
+      if (!rest_.starts_with(',')) require(!take("::") || take(pg::wire_type_of(column.type).name));
+      return text;
     }
+    if (!rest_.empty() && !format::is_digit(rest_.front()) && take("null")) {
+      require(!column.not_null);
+      return {};
+    }
+    if (column.type.id == TypeId::kBoolean) {
+      const char* const word = rest_.data();
+      require(take("true") || take("false"));
+      return {word, rest_.data()};
+    }
+    require(format::is_number(column.type));
+    return take_number();
+  }
+
+  void parse_cells() {
+    const size_t rows = cells_.size() / columns_.size();
+    for (size_t column = 0; column < columns_.size() && rows > 0; ++column) {
+      const format::CellColumn cells{&cells_[column], columns_.size(), rows};
+      const Type type = columns_[column].type;
+      const auto add_other = [&](size_t row) { parse(cells[row], column); };
+      if (type.id == TypeId::kText && rows == format::CellColumn::kRowsMax && !strings_[column])
+        strings_[column] = std::make_unique<format::KnownStrings>();
+      if (format::PlainValues plain; format::read_plain(cells, type, false, plain)) {
+        format::add_plain_values(plain, rows, rows_[column], add_other);
+      } else if (strings_[column]) {
+        format::add_known_strings(cells, *strings_[column], rows_[column], add_other);
+      } else {
+        for (size_t row = 0; row < rows; ++row) add_other(row);
+      }
+    }
+    cells_.clear();
+    unescaped_.clear();
+  }
+
+  void parse(std::string_view cell, size_t column) {
+    ColumnBuilder& out = rows_[column];
+    if (cell.data() == nullptr) return out.add_null();
+    if (out.type().id == TypeId::kTimestamp) return out.add(read_time(cell, column));
+    if (!strings_[column]) return parsers_[column].append(cell, out);
+    format::check_utf8(cell);
+    const uint32_t code = out.code_of(cell);
+    strings_[column]->learn(cell, code);
+    out.add(code);
   }
 
   int64_t read_time(std::string_view text, size_t column) {
@@ -94,16 +141,24 @@ class TupleReader {
     return time;
   }
 
+  // Through the next quote, which is left out.
+  std::string_view take_until_quote() {
+    const size_t quote = rest_.find('\'');
+    require(quote != std::string_view::npos);
+    return std::exchange(rest_, rest_.substr(quote + 1)).substr(0, quote);
+  }
+
   std::string_view take_string() {
-    string_.clear();
-    while (true) {
-      const size_t quote = rest_.find('\'');
-      require(quote != std::string_view::npos);
-      const bool doubled = rest_.substr(quote).starts_with("''");
-      string_ += rest_.substr(0, doubled ? quote + 1 : quote);
-      rest_.remove_prefix(doubled ? quote + 2 : quote + 1);
-      if (!doubled) return string_;
+    const std::string_view start = take_until_quote();
+    if (!rest_.starts_with('\'')) return start;
+    Buffer whole;
+    whole.append(start);
+    while (rest_.starts_with('\'')) {
+      rest_.remove_prefix(1);
+      whole.put('\'');
+      whole.append(take_until_quote());
     }
+    return unescaped_.emplace_back(whole.share()).view();
   }
 
   std::string_view take_number() {
@@ -124,8 +179,10 @@ class TupleReader {
   std::optional<size_t> needs_offset_;
   const format::Options& options_;
   std::vector<format::ValueParser> parsers_;
+  std::vector<std::unique_ptr<format::KnownStrings>> strings_;  // By column.
   BatchBuilder rows_;
-  std::string string_;
+  std::vector<std::string_view> cells_;  // That have yet to be parsed, row by row.
+  std::vector<Bytes> unescaped_;         // Some of those.
 };
 
 // Null if the COPY is refused as it is parsed or bound. Any later error, such as that of a cursor which had
@@ -134,10 +191,13 @@ Task<std::unique_ptr<query::Execution>> try_copy(query::Session& session, std::s
   std::optional<query::Statement> copy;
   try {
     copy = query::Statement::parse(fmt::format("COPY {} FROM STDIN", target)).at(0);
-    co_return co_await session.execute(*copy);
+    Task<std::unique_ptr<query::Execution>> starting = session.execute(*copy);
+    session.log_as(fmt::format("INSERT INTO {} VALUES ...", target));
+    co_return co_await starting;
   } catch (const Error& error) {
     if (copy && (session.has_bound() || error.is(sqlstate::kCancelled))) throw;
   }
+  session.log_as(std::nullopt);
   co_return nullptr;
 }
 
@@ -160,7 +220,7 @@ Task<std::unique_ptr<query::Execution>> try_plain_insert(Runtime& runtime, query
     const query::CopyOptions& given = copy->copy_options();
     rows = co_await offload(
         runtime, Priority::kIntake,
-        [text = std::string(tuples), columns = copy->columns(),
+        [text = Bytes::copy_of({tuples.data(), tuples.size()}), columns = copy->columns(),
          needs_offset = given.zone ? std::nullopt : given.event_time,
          options = query::format_options(given.zone.value_or("UTC"), session.show("DateStyle"))] {
           Batch read = TupleReader(text, columns, needs_offset, options).read();
@@ -168,6 +228,7 @@ Task<std::unique_ptr<query::Execution>> try_plain_insert(Runtime& runtime, query
           return read;
         });
   } catch (const Error&) {
+    session.log_as(std::nullopt);
     co_return nullptr;
   }
   co_await copy->write(std::move(rows));

@@ -1,5 +1,6 @@
 #include "server/remote.h"
 
+#include "catalog/model/row_security.h"
 #include "catalog/service.h"
 #include "query/service.h"
 #include "server/access.h"
@@ -17,6 +18,15 @@ std::optional<catalog::ReadRights> rights_of(const Services& services, const Cal
                              catalog::Relations{{view, state->name_of(view).value_or("")}});
 }
 
+// Release 0.5.1 prints a bytea, but would take a time for damaged data.
+void check_readable(const catalog::ViewDef& view, const Caller& caller) {
+  const auto is_time = [](const Field& column) { return column.type.id == TypeId::kTimeOfDay; };
+  if (caller.layout_max > kOldestLayout || std::ranges::none_of(view.columns, is_time)) return;
+  throw Error(sqlstate::kUnsupported,
+              "view \"{}\" has a column of the type time, so watch it with the program of release {}",
+              view.name, release());
+}
+
 }  // namespace
 
 RemoteViews::RemoteViews(Rpc& rpc, const Services& services)
@@ -25,24 +35,32 @@ RemoteViews::RemoteViews(Rpc& rpc, const Services& services)
                 rpc.serve<VerifyRequest>(std::bind_front(&RemoteViews::verify, this))} {}
 
 Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request) {
-  const Key key(caller.address, request.view, request.id);
+  const Key key(caller.address, caller.user, request.view, request.id);
   std::optional<catalog::ReadRights> rights = rights_of(services_, caller, request.view);
-  std::unique_ptr<window::Subscription> subscription;
+  Watch watch;
+  auto& [subscription, restrictions, empty_finals, expiry] = watch;
   if (const auto resting = resting_.extract(key);
       resting && !resting.mapped().subscription->evicted().ready()) {
-    subscription = std::move(resting.mapped().subscription);
+    watch = std::move(resting.mapped());
+    expiry = nullptr;
   } else if (request.continues) {
     throw Error(sqlstate::kUnavailable, "the subscription has lapsed");
   } else {
-    window::SubscribeRequest wanted{
-        {co_await find_view(request.view)}, request.emit, request.after, request.from, true};
+    auto view = co_await find_view(request.view);
+    check_readable(*view, caller);
+    window::SubscribeRequest wanted{{std::move(view)}, request.emit, request.after, request.from, true};
     wanted.is_reading = [this, client = caller.address] {
       return services_.runtime.network().queued_bytes(client) > 0;
     };
-    if (request.where) co_await services_.queries.add_filter(wanted, *request.where, caller.user);
+    restrictions = co_await services_.queries.add_filters(wanted, request.where, caller.user);
+    empty_finals = {wanted, restrictions};
     subscription = services_.windows.subscribe(std::move(wanted));
   }
-  WatchRequest::Reply events = co_await subscription->next();
+  WatchRequest::Reply events;
+  while (events.empty()) {
+    events = co_await subscription->next();
+    empty_finals.drop_from(events);
+  }
   for (window::EventPtr& event : events) {
     const std::string suffix = subscription->cursor_suffix(*event);
     if (suffix.empty()) continue;
@@ -54,18 +72,24 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
     event = std::make_shared<window::Event>(std::move(own));
   }
   if (rights) {
+    rights->rely_on(restrictions);
     co_await rights->check();
     window::hide_records(events, *rights);
   }
-  resting_[key] = {std::move(subscription),
-                   lapse_after(services_.runtime, caller.address, 30s, [this, key] { resting_.erase(key); })};
+  expiry = lapse_after(services_.runtime, caller.address, 30s, [this, key] { resting_.erase(key); });
+  resting_[key] = std::move(watch);
   co_return events;
 }
 
 Task<window::Verification> RemoteViews::verify(Caller caller, VerifyRequest request) {
   std::optional<catalog::ReadRights> rights = rights_of(services_, caller, request.view);
-  window::Verification verification =
-      co_await services_.windows.verify(co_await find_view(request.view), request.ends, request.windows_max);
+  const window::ViewPtr view = co_await find_view(request.view);
+  if (rights && rights->is_restricted(view->id)) throw catalog::denied_by_policies(view->name);
+  window::Verification verification;
+  const auto compare = [&]() -> Task<> {
+    verification = co_await services_.windows.verify(view, request.ends, request.windows_max);
+  };
+  co_await services_.queries.within_limits(caller.user, compare());
   if (rights) co_await rights->check();
   co_return verification;
 }

@@ -4,7 +4,7 @@
 #include "base/access.h"
 #include "base/rpc.h"
 #include "server/server.h"
-#include "window/service.h"
+#include "window/subscribe/empty_finals.h"
 
 namespace millrace::server {
 
@@ -42,10 +42,13 @@ class RemoteViews {
   RemoteViews(Rpc& rpc, const Services& services);
 
  private:
-  using Key = std::tuple<Address, uint32_t, uint64_t>;  // The caller, the view and the id.
+  // The caller's address and user, the view and the id.
+  using Key = std::tuple<Address, std::string, uint32_t, uint64_t>;
 
   struct Watch {
     std::unique_ptr<window::Subscription> subscription;
+    catalog::Restrictions restrictions;  // That its filter applies.
+    window::EmptyFinals empty_finals;
     Timer expiry;
   };
 

@@ -6,6 +6,7 @@
 #include "feed/client.h"
 #include "runtime/limits.h"
 #include "server/http/port.h"
+#include "server/oidc/provider.h"
 #include "server/pg/port.h"
 #include "server/remote.h"
 #include "server/running.h"
@@ -20,6 +21,7 @@ class Server::Impl {
         http_listener_(io, services_.runtime, options.http),
         sql_(services_, options.tls, connections_max()),
         http_(services_, options.tls) {
+    services_.provider = &provider_;
     std::ignore = std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to sockets with plain write().
     tasks_.spawn(accept_forever(sql_listener_, sql_, "sql", connections_max() + kSpareSqlConnections));
     tasks_.spawn(accept_forever(http_listener_, http_, "http", connections_max()));
@@ -90,6 +92,7 @@ class Server::Impl {
   }
 
   Services services_;
+  oidc::Provider provider_{services_.feeds.router().rpc(), services_.catalog};
   Listener sql_listener_;
   Listener http_listener_;
   pg::Port sql_;

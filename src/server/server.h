@@ -28,6 +28,10 @@ class Service;
 
 namespace millrace::server {
 
+namespace oidc {
+class Provider;
+}
+
 // What the ports serve. All of it outlives the Server.
 struct Services {
   Runtime& runtime;
@@ -50,6 +54,7 @@ struct Services {
     return partition::TableFigures();
   };
   audit::Log* audit = nullptr;
+  oidc::Provider* provider = nullptr;  // The Server has its own.
 };
 
 struct Options {

@@ -82,7 +82,9 @@ Task<std::vector<Outcome>> Upload::send(format::Records records, Duration patien
 Task<std::vector<Outcome>> Upload::send_valid(format::Records& records, Duration patience) {
   return order_.write(records.batch, [this, &records, patience](Duration waited) {
     return request_.write(std::move(records.batch), patience - waited,
-                          {.is_csv = records.from_csv, .needs_no_zone = records.need_no_zone},
+                          {.is_csv = records.from_csv,
+                           .needs_no_zone = records.need_no_zone,
+                           .lacks_dropped_fields = records.lack_dropped_fields},
                           std::move(records.spellings));
   });
 }

@@ -3,12 +3,15 @@
 #include "base/unexpected.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
+#include "window/definition/cut_window.h"
 #include "window/definition/marks.h"
+#include "window/definition/stacking.h"
 #include "window/export/compaction.h"
 #include "window/export/frozen_windows.h"
 #include "window/merging/shard_host.h"
 #include "window/overload/governor.h"
 #include "window/read/readers.h"
+#include "window/read/shard_answers.h"
 #include "window/read/verify.h"
 #include "window/sharing/explain.h"
 #include "window/source/server.h"
@@ -52,12 +55,22 @@ Task<std::vector<Described>> describe_shards(const Context& context, const catal
   return describe_shards(context.router, {tables.begin(), tables.end()});
 }
 
+// As the first shard says that knows the view.
+Spread spread_of(const catalog::ViewDef& view, std::span<const Described> shards) {
+  for (const auto& [table, shard, answer] : shards) {
+    if (table->id == view.table && answer && answer->views.contains(ViewId{view.plan_id()}))
+      return answer->views.at(ViewId{view.plan_id()}).spread;
+  }
+  return {};
+}
+
 // A view has come only as far as its last shard.
 ViewStatus status_of(ViewPtr view, std::span<const Described> shards) {
+  const Spread spread = spread_of(*view, shards);
   ViewStatus status{std::move(view)};
   Timestamp through = kEndOfTime;
   for (const auto& [table, shard, answer] : shards) {
-    if (table->id != status.view->table) continue;
+    if (table->id != status.view->table || !spread.has(shard.index)) continue;
     const bool knows_it = answer && answer->views.contains(ViewId{status.view->plan_id()});
     const DescribeShard::Standing standing =
         knows_it ? answer->views.at(ViewId{status.view->plan_id()}) : DescribeShard::Standing();
@@ -68,7 +81,7 @@ ViewStatus status_of(ViewPtr view, std::span<const Described> shards) {
     status.memory_bytes += standing.memory_bytes;
     if (status.suspended_for.empty()) status.suspended_for = standing.suspended_for;
     if (status.pane_set.empty()) status.pane_set = standing.pane_set;
-    if (knows_it && shard.index == 0) status.merger = answer->merger;
+    if (knows_it && shard.index == spread.first) status.merger = answer->merger;
   }
   if (through != kBeginningOfTime && through != kEndOfTime)
     status.final_through = through - window_of(status.view->plan).lag();
@@ -118,7 +131,7 @@ class Service::Impl {
         shards(context),
         governor(context),
         channels(context),
-        backlog(context.runtime),
+        backlog(context.runtime, context.tuning),
         savers(context) {
     const auto handler = [this](const Caller& caller, auto request) {
       return answer(caller.address, std::move(request));
@@ -159,7 +172,7 @@ class Service::Impl {
   Task<ReadWindows::Reply> answer(Address node, ReadWindows request) {
     if (request.role.shard) co_return co_await shards.answer(std::move(node), request);
     if (!has_shards(request.role.table)) co_return {};
-    co_return {co_await read_shards(context, request)};
+    co_return {co_await read_shards(context, request, ShardCombiner::For::kBranch)};
   }
 
   void nudge(const Address& node, const Role& role) {
@@ -215,6 +228,21 @@ std::unique_ptr<Subscription> Service::subscribe(SubscribeRequest request) {
 std::unique_ptr<Reading> Service::read(ReadRequest request) {
   SharedView view = impl_->views.compiled(request.view);
   return std::make_unique<WindowReader>(impl_->context, std::move(view), std::move(request));
+}
+
+// The partitions hear of the cutoff as this node does, so asking the clock would make it no more exact.
+Task<WholeWindows> Service::whole_windows(ViewPtr def) {
+  const Context& context = impl_->context;
+  const SharedView view = impl_->views.compiled(def);
+  const std::shared_ptr<partition::ClockFollower> clock = context.partitions.clock(view->table());
+  std::optional<partition::ClockReading> asked;
+  if (clock->reading().version == 0) asked = co_await latest_clock_reading(context, view->table());
+  const partition::ClockReading& reading = asked ? *asked : clock->reading();
+  const Timestamp cutoff = input_cutoff(context, *view, reading.marks);
+  if (cutoff <= kUsableTime.begin) co_return {kBeginningOfTime};
+  co_return {view->windows.first_starting_from(cutoff).begin,
+             warning_of_cut_window(def->name, view->windows, cutoff, reading,
+                                   context.router.table(view->table())->options.retention)};
 }
 
 std::shared_ptr<SpillSpace> Service::spill_space() const { return impl_->context.spill; }

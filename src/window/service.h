@@ -32,6 +32,8 @@ struct SubscribeRequest {
   bool json = false;               // Fill in Event::json.
   // By view, over its columns. A row that stops passing is removed, and a final comes even if no row passes.
   std::map<uint32_t, expr::Expr> filters;
+  // By view: the part of its filter that hides rows from the user. Nothing then tells when those change.
+  std::map<uint32_t, expr::Expr> policies;
   ReadingTest is_reading = [] { return false; };
   // Given by a subscriber that keeps a copy of the view, and has no rows of windows that end earlier. It gets
   // the rows of every change, whatever restate_within says and however long they take. So it is told that a
@@ -39,6 +41,7 @@ struct SubscribeRequest {
   std::optional<Timestamp> copies_from;
   // If given, a change of the window with this end waits for it, while finals go on.
   std::function<Task<>(Timestamp end)> before_change;
+  bool deflates = false;  // It takes Event::json_head.
 };
 
 // Destroy it to unsubscribe, but not before a running next() has ended or been cancelled.
@@ -86,11 +89,17 @@ class Reading {
   virtual std::string cut_window_warning() const = 0;
 };
 
+// For a query that reads a view's records in place of its windows.
+struct WholeWindows {
+  Timestamp from;       // Where the first window begins that retention has not cut into.
+  std::string warning;  // As Reading::cut_window_warning().
+};
+
 // A row of millrace.views.
 struct ViewStatus {
   ViewPtr view;
   std::string pane_set;
-  Address merger;  // Of the first shard.
+  Address merger;  // Of its first shard.
   std::optional<Timestamp> final_through;
   int64_t subscribers = 0;                      // On all nodes.
   std::optional<Timestamp> saved_through;       // Of a roll-up, as this node last heard.
@@ -142,6 +151,7 @@ class Service {
   // Throws kInvalidParameter for a bad cursor. Neither result may outlive the service.
   std::unique_ptr<Subscription> subscribe(SubscribeRequest request);
   std::unique_ptr<Reading> read(ReadRequest request);
+  Task<WholeWindows> whole_windows(ViewPtr view);
 
   // The node has one, which the layers above use too.
   std::shared_ptr<SpillSpace> spill_space() const;

@@ -54,6 +54,7 @@ def test_each_change_has_a_row_and_no_row_has_a_value(cluster: Cluster) -> None:
         ("CALL seal('t', '2025-01-02Z')", [("SEAL", "t", None)]),
         ("CALL restate('t', '2025-01-01Z', '2025-01-02Z')", [("RESTATE", "t", None)]),
         ("ALTER TABLE t ADD COLUMN w int", [("ALTER TABLE", "t", "add w")]),
+        ("ALTER TABLE t DROP COLUMN w", [("ALTER TABLE", "t", "drop w")]),
         ("ALTER TABLE t SET (zone = 'UTC', lateness = '1s'), RESET (frozen_before)",
          [("ALTER TABLE", "t", "set zone, lateness; reset frozen_before")]),
         ("CALL pause_merges('0')", [("PAUSE_MERGES", None, None)]),

@@ -33,13 +33,20 @@ def downgrade():
     op.execute("DROP SCHEMA grid")
 """
 SECOND = """
+import sqlalchemy as sa
 from alembic import op
 revision, down_revision = "2", "1"
 def upgrade():
     op.rename_table("sites", "places", schema="grid")
     op.alter_column("places", "name", new_column_name="label", schema="grid")
     op.create_table_comment("places", "Where meters are", schema="grid")
+    op.add_column("places", sa.Column("size", sa.Integer, nullable=False, server_default="1"), schema="grid")
+    op.add_column("readings", sa.Column("volts", sa.Integer), schema="ops")
+    op.drop_column("readings", "amps", schema="ops")
 def downgrade():
+    op.add_column("readings", sa.Column("amps", sa.Integer), schema="ops")
+    op.drop_column("readings", "volts", schema="ops")
+    op.drop_column("places", "size", schema="grid")
     op.drop_table_comment("places", schema="grid")
     op.alter_column("places", "label", new_column_name="name", schema="grid")
     op.rename_table("places", "sites", schema="grid")
@@ -54,13 +61,16 @@ def test_migrations_go_up_and_down(cluster: Cluster, tmp_path: Path) -> None:
     url = f"postgresql+psycopg2://ann@{node.sql_address}/millrace"
     config.set_main_option("script_location", str(tmp_path))
     config.set_main_option("url", url)
-    node.sql("CREATE SCHEMA ops")
+    node.sql("""CREATE SCHEMA ops; CREATE TABLE ops.readings (ts timestamptz PRIMARY KEY, amps int, kw int)
+                WITH (event_time = 'ts', partitions = 2)""")
+    node.sql("INSERT INTO ops.readings VALUES (now(), 16, 3)")
 
     command.upgrade(config, "head")
     assert node.sql("SELECT label, version_num FROM grid.places, ops.alembic_version") == [("north", "2")]
     models = sqlalchemy.MetaData(schema="grid")
     sqlalchemy.Table("places", models, sqlalchemy.Column("id", sqlalchemy.Integer, primary_key=True),
                      sqlalchemy.Column("label", sqlalchemy.String(20), comment="As signed"),
+                     sqlalchemy.Column("size", sqlalchemy.Integer, nullable=False),
                      sqlalchemy.Column("more", sqlalchemy.Text), comment="Where meters are")
 
     def is_grid(name: str, kind: str, _: Any) -> bool:
@@ -73,5 +83,9 @@ def test_migrations_go_up_and_down(cluster: Cluster, tmp_path: Path) -> None:
 
     command.downgrade(config, "1")
     assert node.sql("SELECT name, version_num FROM grid.sites, ops.alembic_version") == [("north", "1")]
+    assert node.sql("TABLE grid.sites") == [(1, "north")]
+    assert [row[1:] for row in node.sql("TABLE ops.readings")] == [(3, None)]
+    command.upgrade(config, "head")
+    assert node.sql("TABLE grid.places") == [(1, "north", 1)]
     command.downgrade(config, "base")
     assert node.sql("SELECT count(*) FROM pg_namespace WHERE nspname = 'grid'") == [(0,)]

@@ -80,6 +80,17 @@ def test_a_feed_fails_when_its_table_is_renamed(example: Path, cluster: Cluster)
     assert f'57P03: table "{meters.table}" was renamed' in output
 
 
+def test_a_feed_keeps_the_columns_that_it_was_opened_with(sender: Sender, cluster: Cluster) -> None:
+    meters = StrictMeters(cluster[0], view=False)
+    assert sender.send(meters, 1) == "100\n"
+    meters.node.sql(f"ALTER TABLE {meters.table} DROP COLUMN kw")
+    assert [sender.send(meters, seconds) for seconds in (1, 2)] == ["0\n", "100\n"]
+    meters.node = cluster[1]  # The program opens a feed for each address.
+    assert sender.send(meters, 3) == "100\n"
+    notes = meters.node.sql(f"SELECT note FROM {meters.table} WHERE meter = 0 ORDER BY ts")
+    assert notes == [(None,), (None,), ("1",)]
+
+
 def test_one_program_feeds_clusters_of_two_releases(sender: Sender, shared_cluster: Cluster,
                                                     make_cluster: Callable[..., Cluster]) -> None:
     new, old = StrictMeters(shared_cluster[0]), StrictMeters(previous_release(make_cluster())[0])

@@ -554,3 +554,21 @@ def test_an_event_source_outlasts_a_node_that_cannot_serve_it(cluster: Cluster, 
     cluster.await_health()
     meters.save(feed="north", progress=at(10))
     eventually(lambda: got("window"))
+
+
+def test_a_view_of_rows_shows_each_record(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(f"CREATE MATERIALIZED VIEW high AS SELECT * FROM {meters.table} WHERE kw > 1")
+    page.browser.get(node.url)
+    meters.save(reading(1, 1.25, 2, note=MARKUP), reading(1, 1.5, 3, extra={"a": 1}), reading(2, 1, 1),
+                feed="f")
+    page.shows("#window", "provisional")
+    page.draws(5)
+    meters.save(feed="f", progress=at(2))
+    page.shows("#window", "final")
+    page.shows("#window", "2 rows")
+    page.shows("#rows", MARKUP)
+    page.shows("#rows", '{"a":')
+    node.sql(f"UPDATE {meters.table} SET kw = 0 WHERE kw = 3")
+    page.draws(2)
+    assert page.browser.get_log("browser") == []

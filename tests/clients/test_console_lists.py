@@ -1,13 +1,15 @@
 """The console's lists and filters, in headless Chromium."""
 
 from collections.abc import Iterator
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import pytest
+from selenium.webdriver.common.keys import Keys
 
 from harness.browser import MARKUP, Page, open_browser
 from harness.cluster import Cluster, Port, eventually
-from harness.meters import Meters, StrictMeters, at, reading
+from harness.meters import Meters, StrictMeters, at, reading, stream
 from harness.s3 import URL, StandIn, held_up
 
 
@@ -29,8 +31,10 @@ def test_views_are_searched_sorted_and_opened(cluster: Cluster, page: Page) -> N
     page.shows("#listed", "The first 100 of 121 views")
     page.press("#longer")
     page.shows("#list", MARKUP)
-    page.find("#order").send_keys("subscribers")
-    page.shows("#list tbody tr", "v110")
+    assert meters.node.sql("SELECT max(subscribers) FROM millrace.views") == [(0,)]   # None is on show.
+    with stream(meters.node, "/v1/subscribe?view=v110"):
+        page.find("#order").send_keys("subscribers")
+        page.shows("#list tbody tr", "v110")
     page.shows("#list tbody tr", at(10)[11:19])
     page.search("'%\\", "#find")
     page.shows("#listed", "0 views found")
@@ -83,14 +87,22 @@ def test_records_set_aside_have_causes_and_filters(cluster: Cluster, page: Page)
     page.shows("#aside", 'line 1, column "ts"')
     page.shows("#aside", "already saved with other values")
     page.shows("#aside", 'line 2, column "kw"')
+    for shown, found in ("ALLOWED_late", "2 late"), (at(1), "1 late"), ("other val", "1 conflict"):
+        page.search(shown, "#aside-search")
+        page.shows("#reasons", f"with these filters: {found}.")
+    set_aside_at = page.text("#aside td")
+    page.search("no such text", "#aside-search")
+    page.shows("#reasons", "with these filters: nothing.")
+    page.search(set_aside_at, "#aside-search")
+    page.shows("#aside", set_aside_at)
     page.search("4711", "#aside-search")
     page.shows("#reasons", "with these filters: 1 late.")
     page.search("", "#aside-search")
     page.search("it's", "#aside-feed")
     page.find("#aside-reason").send_keys("conflict")
     page.shows("#reasons", "with these filters: nothing.")
-    page.search("north", "#aside-feed")
-    eventually(lambda: "aside-feed=north" in page.browser.current_url)
+    page.search("nor", "#aside-feed")
+    eventually(lambda: "aside-feed=nor" in page.browser.current_url)
     page.browser.refresh()
     page.shows("#reasons", "with these filters: 1 conflict.")
     assert "late" not in page.text("#aside")
@@ -133,3 +145,73 @@ def test_a_backup_shows_its_progress_and_then_its_outcome(cluster: Cluster, page
     eventually(lambda: cluster[1].sql(outcomes) == [("succeeded", True), ("failed", False)])
     cluster[1].sql("CREATE USER boss SUPERUSER PASSWORD 'pw'; CREATE USER ana PASSWORD 'pw'")
     assert cluster[1].sql(outcomes, user="ana", password="pw") == []
+
+
+def test_links_and_the_back_button_keep_the_draft(cluster: Cluster, page: Page) -> None:
+    first, second = sorted((Meters(cluster[0]), Meters(cluster[0])), key=lambda meters: meters.table)
+    draft = "ALTER USER ann PASSWORD 'not in the address'"
+    page.browser.get(cluster[0].url)
+    page.shows("#view", first.view)
+    page.search(draft, "#sql")
+    page.press("nav [value=views]")
+    page.shows("#list", second.view)
+    page.press("#list tbody tr:last-child a")
+    page.shows("#view", second.view)
+    page.browser.back()
+    page.shows("body", "2 views")
+    page.browser.back()
+    page.shows("#view", first.view)
+    assert page.find("#sql").is_displayed() and page.find("#sql").get_property("value") == draft
+    page.browser.forward()
+    page.shows("body", "2 views")
+
+    page.press("#list summary")
+    assert eventually(lambda: page.browser.execute_script(
+        "return list.matches('.held') && getComputedStyle(list, '::after').position")) == "fixed"
+
+
+def test_costs_that_are_not_known_are_not_shown_as_zero(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[0])
+    for node in cluster.nodes[1:]:
+        node.kill()
+    costs = "SELECT cpu_seconds, memory_bytes FROM millrace.views"
+    eventually(lambda: cluster[0].http("/v1/sql", costs).json().get("rows") == [[None, None]])
+    page.browser.get(f"{cluster[0].url}/#page=views")
+    page.shows("#list", meters.view)
+    assert "0 B" not in page.text("#list")
+
+
+def test_a_syntax_error_has_a_place_and_a_bouncing_key_runs_once(cluster: Cluster, page: Page) -> None:
+    cluster[0].sql("CREATE TABLE n (id int PRIMARY KEY, n int); INSERT INTO n VALUES (1, 0)")
+    page.browser.get(cluster[0].url)
+    page.shows("#health", "nodes up")
+    page.run_sql("SELECT 'ä', /* ö */ 1,\n  2,, 3")
+    page.shows("#outcome", 'syntax error at or near "," (line 2, column 5)')
+    page.search("UPDATE n SET n = n + 1", "#sql")
+    # The page's clock stands still, so the second press is early however long the first has taken.
+    page.browser.execute_script("const now = performance.now(); performance.now = () => now")
+    for _ in range(2):
+        page.find("#sql").send_keys(Keys.CONTROL + Keys.ENTER)
+        page.shows("#outcome", "UPDATE 1")
+    assert cluster[0].sql("SELECT n FROM n") == [(1,)]
+
+
+def test_labels_tell_windows_apart_and_colours_follow_the_scheme(cluster: Cluster, page: Page) -> None:
+    meters = StrictMeters(cluster[0], view=False)
+    meters.create_view("brief", "TUMBLE({table}, ts, INTERVAL '250 milliseconds')")
+    meters.create_view("daily", "TUMBLE({table}, ts, INTERVAL '1 day')")
+    meters.save(reading(1, 0.1), reading(1, 0.3), feed="north", progress=at(0.5))
+    page.browser.get(f"{meters.node.url}/#view=brief")
+    page.draws(1, 1)
+    assert [label[-4:] for label in page.chart("labels")] == [".250", ".500"]
+    page.find("#view").send_keys("daily")
+    day = datetime.fromisoformat(at(0)).date()
+    page.shows("#window", f"{day} 00:00:00 to {day + timedelta(days=1)} 00:00:00")
+
+    tile_colour = "return Chart.getChart(document.querySelector('#rate canvas')).data.datasets[0].borderColor"
+    for scheme, final in ("dark", "#4d9fe0"), ("light", "#1f6fb2"):
+        page.browser.execute_cdp_cmd("Emulation.setEmulatedMedia",
+                                     {"features": [{"name": "prefers-color-scheme", "value": scheme}]})
+        eventually(lambda: page.browser.execute_script(tile_colour) == final)
+        provisional = {"dark": "#e5a92e", "light": "#9a6400"}[scheme]
+        eventually(lambda: page.chart("datasets[0].borderColor") == [provisional])

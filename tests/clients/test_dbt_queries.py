@@ -63,6 +63,26 @@ QUERIES = [
          and col.attnum > 0 and not col.attisdropped order by sch.nspname, tbl.relname, col.attnum"""]
 
 
+# What a later run asks before it refreshes a materialized view.
+INDEXES = """select i.relname as name, m.amname as method, ix.indisunique as "unique",
+                    array_to_string(array_agg(a.attname), ',') as column_names
+             from pg_index ix join pg_class i on i.oid = ix.indexrelid join pg_am m on m.oid = i.relam
+             join pg_class t on t.oid = ix.indrelid
+             join pg_attribute a on a.attrelid = t.oid and a.attnum = ANY(ix.indkey)
+             where t.relname = %s and t.relkind in ('r', 'm') group by 1, 2, 3"""
+
+
+def test_a_materialized_view_is_built_and_refreshed(cluster: Cluster) -> None:
+    cluster[0].sql("CREATE TABLE r (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts)")
+    with cluster[0].connect() as dbt:
+        dbt.execute('create materialized view if not exists "millrace"."public"."v" as select * from r')
+        assert dbt.execute(INDEXES, ["v"]).fetchall() == []
+        assert dbt.execute(INDEXES, ["r"]).fetchall() == [("r_pkey", "lsm", True, "id,ts")]
+        with dbt.transaction():
+            refreshed = dbt.execute('refresh materialized view "millrace"."public"."v"')
+            assert refreshed.statusmessage == "REFRESH MATERIALIZED VIEW"
+
+
 def test_two_runs_and_the_catalog_are_as_in_postgresql(cluster: Cluster) -> None:
     cluster[0].sql("CREATE USER root PASSWORD 'root'; " + SET_UP)
     with running_postgres() as server:

@@ -1,15 +1,13 @@
 """PostgreSQL's drivers, each run for real."""
 
 import asyncio
-import os
-import shutil
 import socket
 import struct
 import subprocess
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from datetime import date, datetime, timedelta, timezone
+from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from itertools import islice
 from pathlib import Path
@@ -21,8 +19,9 @@ import pyodbc  # type: ignore
 import pytest
 from psycopg.pq import ExecStatus
 
-from harness.cluster import ROOT, Cluster, Node, eventually
+from harness.cluster import Cluster, Node, eventually
 from harness.meters import START, Meters, StrictMeters, at, reading
+from harness.npm import environment_with
 
 CLIENTS = Path(__file__).parent
 TYPES = {
@@ -36,6 +35,8 @@ TYPES = {
     "double precision": 0.1 + 0.2,
     "text": "é\n'",
     "uuid": uuid.UUID("ffeeddcc-bbaa-9988-7766-554433221100"),
+    "time": time(23, 59, 59, 999999),
+    "bytea": b"\0\xff\\'\n",
     "timestamptz": datetime(1969, 7, 20, 20, 17, 40, 123456, timezone.utc),
 }
 
@@ -147,6 +148,27 @@ def test_a_long_insert_means_what_a_short_one_does(node: Node, type_name: str, l
 
     for literal in literals:
         assert outcome(literal, 10_000) == outcome(literal, 0), literal
+
+
+def test_each_row_of_a_long_insert_means_what_it_does_in_a_short_one(node: Node) -> None:
+    columns = "(id int, small int2, exact numeric(9,3), rough float8, at timestamptz, name text, truth bool)"
+    node.sql(f"CREATE TABLE in_one {columns}; CREATE TABLE in_many {columns}")
+    spellings = [
+        ["7", "-32768", "' 8 '", "NULL", "+3"],
+        ["1.5", "'-0.0005'", "12e1", "null", "-0", "999999.999"],
+        ["0.1", "-0.0", "'-0.0'", "1e-3", "'NaN'", "230.7", "NULL"],
+        ["'2020-01-01 10:00:00Z'", "'2020-01-01 10:00:00.25Z'", "'2020-01-01 11:00:00+02'", "NULL",
+         "'2020-01-01 10:00:00'", "'2020-01-02 10:00:00Z'::timestamptz", "'2020-01-01'"],
+        ["'ok'", "''", "'it''s'", "''''", "NULL", "'ok'::text", "'over sixteen bytes'", "'ok '", "'é'"],
+        ["TRUE", "false", "'no'", "NULL"],
+    ]
+    rows = [f"({n}, {', '.join(some[n % len(some)] for some in spellings)})" for n in range(200)]
+    with node.connect(options="-c TimeZone=Asia/Tokyo") as connection:
+        connection.execute(f"INSERT INTO in_one VALUES {', '.join(rows)}")
+        for first in range(0, len(rows), 10):
+            connection.execute(f"INSERT INTO in_many VALUES {', '.join(rows[first:first + 10])}")
+    read = "SELECT id, small, exact, rough::text, at, name, truth FROM {} ORDER BY id"
+    assert node.sql(read.format("in_one")) == node.sql(read.format("in_many"))
 
 
 def test_a_failed_copy_names_its_line_and_leaves_the_connection_usable(node: Node) -> None:
@@ -280,13 +302,8 @@ def test_jdbc(node: Node) -> None:
 
 @pytest.mark.parametrize("script, packages", [("node_pg", []), ("sequelize", ["sequelize@6.37.8"])])
 def test_node(node: Node, script: str, packages: list[str]) -> None:
-    installed = ROOT / "build/npm" / script
-    if not (installed / "node_modules/pg").exists():
-        assert shutil.which("npm"), "this test needs Node.js and npm"
-        subprocess.run(["npm", "install", "--silent", "--ignore-scripts", "--prefix", installed, "pg@8.23.1",
-                        *packages], check=True)
     run_client(Meters(node), "node", CLIENTS / f"{script}.js",
-               env={**os.environ, "NODE_PATH": str(installed / "node_modules")})
+               env=environment_with(script, "pg@8.23.1", *packages))
 
 
 def test_odbc(node: Node) -> None:

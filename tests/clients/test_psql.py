@@ -83,6 +83,7 @@ def test_privileges_are_listed(cluster: Cluster) -> None:
     assert "table|boss=arwdD/millrace|" in psql(node, rf"\dp {meters.table}")
     assert "view|ana=r/millrace" in psql(node, rf"\dp {meters.view}")
     assert re.search(r"ana\|.*\n *boss\|Superuser", psql(node, r"\du"))
+    assert re.search(r"ana\|.*\|{staff}", psql(node, "CREATE ROLE staff; GRANT staff TO ana;", r"\du"))
 
 
 @pytest.mark.parametrize("options", ["", "CSV HEADER", "(FORMAT csv, DELIMITER ';', NULL 'none')", "BINARY"])
@@ -97,6 +98,19 @@ def test_copy_goes_out_and_in_again(meters: Meters, tmp_path: Path, options: str
     assert shown.count("COPY 5") == 2
     stored = [meters.node.sql(f"SELECT * FROM {one.table} ORDER BY meter") for one in (source, target)]
     assert stored[0] == stored[1]
+
+
+def test_copy_of_a_view_has_the_columns_of_select(cluster: Cluster) -> None:
+    cluster[0].sql("""
+        CREATE TABLE t (m int, ts timestamptz, v int, PRIMARY KEY (m, ts)) WITH (event_time = ts);
+        CREATE VIEW narrow AS SELECT v * 2 AS doubled FROM t;
+        CREATE VIEW wide AS SELECT v AS m, m AS v, 'x' AS c, 'y' AS d FROM t;
+        CREATE MATERIALIZED VIEW picked AS SELECT m, ts FROM t""")
+    cluster[0].sql("INSERT INTO t VALUES (1, '2026-01-01Z', 7)")
+    for relation, expected in [("narrow", "doubled\n14"), ("wide", "m,v,c,d\n7,1,x,y"), ("wide (m)", "m\n7"),
+                               ("picked", "m,ts,window_status\n1,2026-01-01 00:00:00+00,provisional"),
+                               ("picked (m, missing_feeds)", "m,missing_feeds\n1,")]:
+        assert psql(cluster[0], f"COPY {relation} TO STDOUT (FORMAT csv, HEADER);") == expected + "\n"
 
 
 def test_a_script_may_hold_its_data(meters: Meters) -> None:

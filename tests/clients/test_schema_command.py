@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from harness.cluster import Cluster
+from harness.erasure import previous_release, upgrade
 
 USERS = """CREATE USER root PASSWORD 'root'; CREATE USER "Ann" PASSWORD 'a'; CREATE USER bob PASSWORD 'b';
            CREATE ROLE team"""
@@ -40,6 +41,8 @@ HISTORY = """
     CREATE VIEW windows AS SELECT * FROM TUMBLE(r, ts, '1 hour') JOIN AS_OF(wiring, ts) w USING (meter);
     CREATE VIEW above AS SELECT name, (SELECT count(*) FROM r_aside), (SELECT count(*) FROM pg_am) AS methods
       FROM both_sites;
+    CREATE RECURSIVE VIEW "Chain" ("N") AS
+      SELECT id FROM sites UNION SELECT "N" + 1 FROM "Chain" WHERE "N" < 3;
 
     ALTER TABLE r RENAME TO "R.2"; ALTER TABLE wiring RENAME TO r; ALTER TABLE "R.2" ADD COLUMN phase int;
     ALTER TABLE r ADD COLUMN note text;
@@ -59,9 +62,10 @@ ROWS = """
     INSERT INTO "a.B".sites (id, label, name) VALUES (1, 'label', 'new');
     INSERT INTO net.sites VALUES (1, 'far')"""
 QUERIES = [f"SELECT * FROM {name}" for name in (
-    "net.hours", "by_meter", "net.a_day", "net.both_sites", "net.windows", "net.above", 'net."R.2"')] + [
-    """SELECT relfullname, relkind, reloptions, relacl, relownername, nspacl, nspownername, attname,
-              atttypname, attnotnull, attkeyposition, description
+    "net.hours", "by_meter", "net.a_day", "net.both_sites", "net.windows", "net.above", 'net."R.2"',
+    'net."Chain"')] + [
+    """SELECT relfullname, relkind, reloptions, relacl, pg_get_userbyid(relowner), nspacl,
+              pg_get_userbyid(nspowner), attname, atttypname, attnotnull, attkeyposition, description
        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
        LEFT JOIN pg_description ON objoid = c.oid AND objsubid = attnum
        WHERE c.oid > 16383 ORDER BY 1, 8, 2, 9, 11"""]
@@ -93,3 +97,21 @@ def test_the_script_rebuilds_the_same_cluster(make_cluster: Callable[..., Cluste
 
     original.command_environment = {"MILLRACE_USER": "bob", "MILLRACE_PASSWORD": "b"}
     assert "permission denied" in original.run("schema", check=False).stderr
+
+
+def test_joins_of_the_previous_release_keep_their_side(make_cluster: Callable[..., Cluster]) -> None:
+    original, rebuilt = previous_release(make_cluster()), make_cluster()
+    query = """SELECT window_end, sum(cents) FROM TUMBLE(r, ts, '1 hour', closed => 'right')
+               CROSS JOIN AS_OF(price, ts) GROUP BY 1"""
+    original[0].sql(f"""
+        CREATE TABLE r (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = 1);
+        CREATE TABLE price (since timestamptz PRIMARY KEY, cents int) WITH (valid_from = since);
+        CREATE MATERIALIZED VIEW standing AS {query}; CREATE VIEW plain AS {query}""")
+    upgrade(original)
+    rebuilt.form()
+    subprocess.run(["psql", "-qX", "-v", "ON_ERROR_STOP=1", rebuilt[0].dsn],
+                   input=original.run("schema").stdout, text=True, check=True)
+    for cluster in original, rebuilt:
+        cluster[0].sql("INSERT INTO price VALUES ('2020-01-01Z', 1), ('2026-01-01Z', 2)")
+        cluster[0].sql("INSERT INTO r VALUES (1, '2026-01-01Z')")
+        assert cluster[0].sql("SELECT sum FROM standing UNION ALL SELECT sum FROM plain") == [(2,), (2,)]

@@ -23,7 +23,7 @@ def filled(shared_cluster: Cluster) -> Cluster:
         CREATE TABLE readings (ts timestamptz, "{METER}" bigint, kw numeric(9,3) NOT NULL, extra jsonb,
                                PRIMARY KEY ("{METER}", ts)) WITH (event_time = 'ts', partitions = 2);
         CREATE TABLE kinds (a boolean, b smallint, c int, d real, e double precision, f text, g uuid,
-                            h timestamp, i date, j interval, k numeric);
+                            h timestamp, i date, j interval, k numeric, l time, m bytea);
         CREATE MATERIALIZED VIEW hourly AS
             SELECT window_start, sum(kw) AS kw FROM TUMBLE(readings, ts, INTERVAL '1 hour') GROUP BY 1;
         INSERT INTO readings SELECT '2026-01-05 10:00Z', g, g / 2.0, '{{"a": 1}}'
@@ -53,7 +53,7 @@ def test_reflection_finds_tables_views_types_and_keys(engine: Any) -> None:
         ("TIMESTAMP WITH TIME ZONE", False), ("BIGINT", False), ("NUMERIC(9, 3)", False), ("JSONB", True)]
     assert [column.type.compile(engine.dialect) for column in kinds.columns] == [
         "BOOLEAN", "SMALLINT", "INTEGER", "REAL", "DOUBLE PRECISION", "TEXT", "UUID",
-        "TIMESTAMP WITHOUT TIME ZONE", "DATE", "INTERVAL", "NUMERIC"]
+        "TIMESTAMP WITHOUT TIME ZONE", "DATE", "INTERVAL", "NUMERIC", "TIME WITHOUT TIME ZONE", "BYTEA"]
     assert not kinds.primary_key and not readings.indexes and not readings.foreign_keys
 
     with engine.connect() as connection:

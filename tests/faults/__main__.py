@@ -48,7 +48,8 @@ def run(options: argparse.Namespace) -> None:
     """Do nemesis, record and check in one."""
     from .local import fault_run
     options.histories = fault_run(options.directory, options.nodes, options.seed, options.seconds,
-                                  options.rate, options.only, options.moves, options.lose_power)
+                                  options.rate, options.only, options.moves, options.lose_power,
+                                  options.users)
     judge(options)
 
 
@@ -86,6 +87,8 @@ def main() -> None:
     for name in ("check", "run", "upgrade"):
         commands[name].add_argument("--enforce-delay", action="store_true",
                                     help="also fail if a final or a refusal comes later than promised")
+    commands["run"].add_argument("--users", action="store_true",
+                                 help="ask for logins, and add clients under row policies and with tokens")
     commands["record"].add_argument("history", type=Path)
     commands["record"].add_argument("--http", required=True, metavar="H:P,...", help="the nodes' HTTP ports")
     commands["record"].add_argument("--ca-file", type=Path, help="use TLS, and trust this authority")

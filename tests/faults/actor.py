@@ -34,6 +34,7 @@ class Run:
     rate: int                                                             # Records a second, over all meters.
     feed_command: Sequence[str] = ()                                      # `millrace feed`, and its login.
     backups: Path | None = None                                           # It needs `feed_command`.
+    lake: Path | None = None                                              # It needs `parquet_peers`.
     is_upgrading: bool = False                                            # Until the upgrade is finalized.
     parquet_peers: Callable[..., Any] | None = None                       # See harness/parquet.py.
     began: int = field(default_factory=now_ms)

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 from collections import Counter
 
-from . import (check_access, check_books, check_faults, check_grid, check_publications, check_records,
-               check_retention, check_windows)
+from . import (check_access, check_books, check_faults, check_grid, check_lake, check_publications,
+               check_records, check_retention, check_windows)
 from .history import Breakdown, Fault, History, Stored
 from .ledger import Ledger
 from .verdict import Verdict
@@ -17,7 +17,7 @@ CHECKS = [check_records.check_table, check_records.check_outcomes, check_records
           check_records.check_added_columns, check_books.check_books, check_publications.check_publications]
 OTHER_CHECKS = [check_grid.check_reads, check_grid.check_followers, check_records.check_summaries,
                 check_access.check_revocations, check_access.check_audit_log, check_faults.check_refusals,
-                check_faults.check_breakdowns]
+                check_faults.check_breakdowns, check_lake.check_lake]
 
 
 def check_all_but_readings(history: History, verdict: Verdict) -> None:

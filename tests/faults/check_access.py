@@ -2,13 +2,19 @@
 
 from __future__ import annotations
 
-from .history import PASSWORD, AuditLog, History, Trespass
+from .check_faults import had_fault
+from .history import CLOCK_FAULTS, PASSWORD, AuditLog, History, TokenUse, Trespass
 from .verdict import Verdict
 
 
 def check_revocations(history: History, verdict: Verdict) -> None:
     for each in history.all(Trespass):
         verdict.expect("6: a revocation holds on every node", each.status in (0, 401, 403, 429, 503), each)
+    for use in history.all(TokenUse):
+        # A node judges a token by its own clock.
+        if not had_fault(history, CLOCK_FAULTS, use.start, use.end):
+            verdict.expect("6: a token works until it expires, and no longer",
+                           use.start < use.expiry if use.was_answered else use.end >= use.expiry, use)
 
 
 def check_audit_log(history: History, verdict: Verdict) -> None:

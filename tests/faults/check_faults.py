@@ -6,9 +6,9 @@ import re
 from collections.abc import Iterator
 from statistics import median_low
 
-from .history import (KILLED, LATENESS_MS, Audit, Breakdown, Command, CopyDrop, Count, Fault, Finalizing,
-                      History, Isolation, Outage, Progress, Refusal, Subscription, TableRead, Window,
-                      Write)
+from .history import (KILLED, LATENESS_MS, Audit, Breakdown, ColumnAdding, Command, CopyDrop, Count, Fault,
+                      Finalizing, History, Isolation, Outage, Progress, Refusal, Subscription, TableRead,
+                      Window, Write)
 from .ledger import Ledger, Rise
 from .stopwatch import hindrances
 from .verdict import Verdict
@@ -20,6 +20,7 @@ FAILOVER_S, RETRY_S = 2, 0.5
 OTHER_CODES = {"UPDATE": "40003", "SET statement_timeout": "57014"}   # By how the statement starts.
 # The clients can make a backup start over again and again. The error names only the last cause.
 OUTRUN_BACKUP = r"table (widening_\d+|restored) has been (dropped|altered), and the backup has begun 3 times"
+OUTRUN_BY_A_COLUMN = "table {} has been altered, and the backup has begun 3 times"
 OUTRUN_BY_FINALIZING = "upgrade has been finalized, and the backup has begun 3 times"
 LOST_RECEIPTS_OF_A_COPY = "when it was dropped (it is only a copy"
 DISK_NEWS_S = 5   # Until a node has seen that its disk has room again.
@@ -83,7 +84,9 @@ def may_fail(history: History, command: Command) -> bool:
     if command.name == "backup" and OUTRUN_BY_FINALIZING in command.error:
         return any(each.start < command.end and command.start < each.end for each in history.all(Finalizing))
     if command.name == "backup":
-        return bool(re.search(OUTRUN_BACKUP, command.error))
+        return bool(re.search(OUTRUN_BACKUP, command.error)) or any(
+            OUTRUN_BY_A_COLUMN.format(each.table) in command.error
+            for each in history.all(ColumnAdding) if each.start < command.end and command.start < each.end)
     if LOST_RECEIPTS_OF_A_COPY in command.error:
         # The last restore is tried without --erasures-of-copies, and then with it.
         restores = [each for each in history.all(Command) if each.name == "restore"]

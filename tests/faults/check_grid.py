@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections import Counter, defaultdict
+from dataclasses import replace
 from typing import Any
 
 from .history import CHANGE_DELAY_MOST_S, Delivery, GridFollower, GridRead, GridWindow, History, with_changes
@@ -43,7 +44,8 @@ def check_followers(history: History, verdict: Verdict) -> None:
         versions = defaultdict(list)
         for version in history.all(GridWindow):
             if version.view == follower.view:
-                versions[version.window_end].append(version)
+                allowed = [row for row in version.rows if not follower.is_restricted or row[0] % 2 == 0]
+                versions[version.window_end].append(replace(version, rows=allowed))
         stopwatch, delays = Stopwatch(history, follower.node), [0.0]
         for end in sorted({*held, *versions}):
             last: list[list[list[int]]] = [[]]
@@ -53,7 +55,8 @@ def check_followers(history: History, verdict: Verdict) -> None:
                     last.append(version.rows)
                     continue
                 last = [version.rows]
-                delays.append(stopwatch.between(version.end, heard_at(held[end], versions[end][place:])))
+                due = max(version.end, follower.began)
+                delays.append(stopwatch.between(due, heard_at(held[end], versions[end][place:])))
                 verdict.expect("3: a change comes within 60 s", delays[-1] <= CHANGE_DELAY_MOST_S,
                                f"{delays[-1]:.1f} s:", follower, version)
             at, rows = held[end][-1]

@@ -13,14 +13,16 @@ from itertools import count
 
 from .actor import Actor, Run, now_ms
 from .client import Failed, time_of, time_text
-from .grid import CREATE_GRID, DAY_MS, ERASED_FROM, HOUR_MS, NEW_VIEWS, Grid, Windows
-from .history import GridRead, GridWindow
+from .grid import (CREATE_GRID, DAY_MS, ERASED_FROM, FOR_LONG, HOUR_MS, NEW_VIEWS, RESTRICTED, TABLES,
+                   WITHIN_MS, Grid, Windows)
+from .history import LAKE_PERIOD_MS, ColumnAdding, GridRead, GridWindow, LakeChange, LakeOpening, Vacuum
+from .lake import LakeReader
 
 FIRST = time_of("2015-10-22T00:00Z")   # Europe's clocks go back three days later.
 METERS, FEEDERS, VALUES = 5, 4, 1000
 CHANGES = ["advance", "advance", "add_late_record", "send_versions", "update", "delete", "replay", "rewire",
            "move_feeder", "reload_wiring", "erase_past", "erase_meter", "replace_views", "change_retention",
-           "back_up"]
+           "back_up", "swap_column", "copy_to_temporary_table"]
 HELD_BY_CHANGES_H = 50   # Changes keep one window of the records that are due, and a local day counts as two.
 REST_S = 30   # Between two changes of one definition, since one that was given up may still be on its way.
 
@@ -32,17 +34,23 @@ class Inspector(Actor):
         super().__init__(run, name)
         self.grid = grid
 
-    def compare(self, relations: Iterable[str], change: str) -> None:
+    def may_see(self, row: tuple[int, ...]) -> bool:
+        return True
+
+    def compare(self, relations: Iterable[str], change: str, through_copy: bool = False) -> None:
+        """With `through_copy`, it reads a temporary table that has each relation's rows and hides it."""
         for relation in relations:
+            select = f"CREATE TEMP TABLE {relation} AS TABLE {relation}; SELECT" if through_copy else "SELECT"
             view = self.grid.views.get(relation)
             since = self.grid.expiring_before if relation == "metered" or (view and not view.is_rollup) else 0
             columns = "member, window_start, n, total" if view else "id, ts, value"
             if relation == "metered_aside":
                 expected: Iterable[tuple[int, ...]] = self.grid.deleted
-                rows = [row[:3] for row in self.insist(f"SELECT {columns}, aside_reason FROM {relation}")
+                rows = [row[:3] for row in self.insist(f"{select} {columns}, aside_reason FROM {relation}")
                         if row[3] == "deleted" or time_of(row[1]) < self.grid.erased_before[row[0]]]
             else:
-                expected, rows = self.grid.rows(relation), self.insist(f"SELECT {columns} FROM {relation}")
+                expected, rows = self.grid.rows(relation), self.insist(f"{select} {columns} FROM {relation}")
+            expected = filter(self.may_see, expected)
             shown = [(key, time_of(ts), *values) for key, ts, *values in rows]
             wanted, got = (Counter(row for row in each if row[1] >= since) for each in (expected, shown))
             self.run.recorder.add(GridRead(time.time(), relation, change, self.grid.retained_from,
@@ -57,9 +65,23 @@ class Inspector(Actor):
 
 
 class Sweeper(Actor):
+    def __init__(self, run: Run, name: str, lake: LakeReader | None) -> None:
+        super().__init__(run, name)
+        self.lake = lake
+
     def __call__(self) -> None:
         for _ in self.ticks(5, 20):
-            self.attempt(self.any_node(), "SET statement_timeout = '10s'; VACUUM metered")
+            self.sweep("SET statement_timeout = '10s'; VACUUM metered", 15)
+
+    def sweep(self, statement: str, seconds: float) -> bool:
+        """The lake is read at once, before it can make up for what VACUUM did not wait for."""
+        start = time.time()
+        if self.attempt(self.any_node(), statement, seconds) is None:
+            return False
+        self.run.recorder.add(Vacuum(start, time.time()))
+        if self.lake:
+            self.lake.read()
+        return True
 
 
 class Clerk(Inspector):
@@ -77,19 +99,27 @@ class Clerk(Inspector):
         self.meters = list[int]()
         self.versions = count(1)
         self.sent: list[tuple[str, str]] = []
+        self.spares: dict[str, int] = {}   # A table's spare column is named by this number, and holds it.
         self.told: dict[str, Windows] = defaultdict(dict)
         self.last_made: dict[str, float] = {}
         self.backups: list[tuple[str, Grid]] = []   # Their names, and what a restore of each must give.
+        self.tenant: Inspector | None = None        # Once there is one, it reads after each change too.
+        self.lake = LakeReader(run, "lake_reader", run.lake) if run.lake else None
+        self.lacks_lake = bool(self.lake)
+        self.sweeper = Sweeper(run, "sweeper", self.lake)
         for statement in CREATE_GRID:
             self.insist(statement)
         for view in [] if run.is_upgrading else NEW_VIEWS:
             self.insist(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {view.definition()}")
             self.grid.add_view(view)
+        self.swap_column()
         self.make("begin")
 
     def __call__(self) -> None:
-        [sweeper] = self.run.start([Sweeper(self.run, "sweeper")])
+        [sweeper] = self.run.start([self.sweeper])
         for change in self.deal():
+            if self.lacks_lake and not self.run.is_upgrading:
+                self.open_lake()
             self.make(change)
             time.sleep(self.random.uniform(0, 0.2))
         sweeper.join()
@@ -108,6 +138,9 @@ class Clerk(Inspector):
         if not getattr(self, change)():
             return
         self.last_made[change] = end = time.time()
+        if self.lake:
+            self.run.recorder.add(LakeChange(start, end, self.grid.news, self.now, self.grid.erasure))
+        self.grid.news, self.grid.erasure = [], None
         self.grid.recompute()
         for view, windows in self.grid.windows.items():
             told, self.told[view] = self.told[view], {at: windows[at] for at in windows if at <= self.now}
@@ -117,19 +150,37 @@ class Clerk(Inspector):
         reaches_all = change in ("erase_past", "erase_meter", "change_retention")
         relations = self.grid.relations()
         self.compare(relations if reaches_all else self.random.sample(relations, 3), change)
+        if self.tenant:
+            self.tenant.compare([self.random.choice(RESTRICTED)], "as_tenant")
+
+    def open_lake(self) -> None:
+        """Retention waits for this, so the lake is owed every period."""
+        start = time.time()
+        create = f"""CREATE PUBLICATION lake FOR TABLE metered WITH (
+                       connector = 'parquet', location = '{self.run.lake}', period = '{LAKE_PERIOD_MS} ms',
+                       rewrite_every = '{self.random.choice([1, 4, 12])} seconds', from = '-infinity',
+                       hold_retention = {FOR_LONG}, enabled = false)"""
+        # It is replaced only if the first try had no answer, and it writes nothing until then.
+        self.insist(f"DROP PUBLICATION IF EXISTS lake; {create}")
+        self.insist("ALTER PUBLICATION lake SET (enabled = true)")
+        self.run.recorder.add(LakeOpening(start, time.time()))
+        self.lacks_lake = False
 
     def conclude(self) -> None:
         """Once the faults are over."""
-        self.insist("VACUUM metered", 60)
+        while not self.sweeper.sweep("VACUUM metered", 60):
+            self.pause("VACUUM")
         self.compare(self.grid.relations(), "vacuum")
 
     # What the changes share.
 
     def write(self, table: str, rows: list[Row], is_replayed: bool = True) -> None:
         """Later rows have higher versions, and all are sent in any order."""
-        lines = [f"{key},{time_text(ts)},{value},{next(self.versions)}\n" for key, ts, value in rows]
+        spare = self.spares.get(table)
+        heading, field = (f"spare_{spare},", f"{spare},") if spare else ("", "")
+        lines = [f"{field}{key},{time_text(ts)},{value},{next(self.versions)}\n" for key, ts, value in rows]
         order = self.random.sample(range(len(rows)), len(rows))
-        body = "".join(["id,ts,value,version\n", *(lines[place] for place in order)])
+        body = "".join([f"{heading}id,ts,value,version\n", *(lines[place] for place in order)])
         expired = [(number, "expired") for number, place in enumerate(order, 1)
                    if self.is_cut(table, rows[place][1])]
         reply = self.save(table, body, "?on_error=aside" if expired else "")
@@ -150,25 +201,32 @@ class Clerk(Inspector):
         ts = since + int((self.now - since) * self.random.betavariate(0.4, 0.4))
         return ts + -ts % self.random.choice([1000, HOUR_MS])
 
-    def first_whole_hour(self) -> int:
-        return self.grid.retained_from + -self.grid.retained_from % HOUR_MS
-
     def stored(self, table: str, key: int) -> list[int]:
         """The times of one of the key's rows, or of a few in a row."""
         times = sorted(ts for ts in self.grid.tables[table][key]
-                       if self.grid.expiring_before <= ts < self.now + DAY_MS)
+                       if self.grid.expiring_before <= ts < self.now + DAY_MS
+                       and not (table == "metered" and ts in self.doubtful_hour()))
         first = self.random.randrange(len(times) or 1)
         if times and self.is_cut(table, times[0]) and self.random.random() < 0.5:
             first = 0
         return times[first:][:self.random.choice([1, 1, 5])]
 
+    def doubtful_hour(self) -> range:
+        """The first whole hour, if it has lost records that PREVIOUS reaches back to. Otherwise it is empty.
+
+        It is closed to changes if such a view was published by then, which is up to another client.
+        """
+        reached = self.grid.retained_from + WITHIN_MS
+        return range(self.grid.first_whole_hour(), reached + -reached % HOUR_MS)
+
     def is_cut(self, table: str, ts: int) -> bool:
         """Whether retention has cut into the hour of a record, which can then neither come nor change."""
-        return table == "metered" and ts < self.first_whole_hour()
+        return table == "metered" and ts < self.grid.first_whole_hour()
 
-    def expect(self, request: str, wanted: Iterable[object], got: Iterable[object]) -> None:
+    def expect(self, request: str, wanted: Iterable[object], got: Iterable[object],
+               change: str = "cut_hour") -> None:
         lacked, extra = Counter(wanted), Counter(got)
-        self.run.recorder.add(GridRead(time.time(), request, "cut_hour", self.grid.retained_from,
+        self.run.recorder.add(GridRead(time.time(), request, change, self.grid.retained_from,
                                        list(lacked - extra), list(extra - lacked)))
 
     def edit(self, statement: str, table: str, key: int, times: list[int]) -> list[int]:
@@ -227,8 +285,8 @@ class Clerk(Inspector):
 
     def add_late_record(self) -> bool:
         meter = self.random.choice(self.meters)
-        rows = [(meter, self.past(self.first_whole_hour()), self.value())]
-        last_cut = self.first_whole_hour() - 1
+        rows = [(meter, self.past(self.doubtful_hour().stop), self.value())]
+        last_cut = self.grid.first_whole_hour() - 1
         if last_cut >= max(self.grid.retained_from, self.grid.erased_before[meter]):
             rows.append((meter, last_cut, self.value()))
         self.write("metered", rows)
@@ -244,7 +302,7 @@ class Clerk(Inspector):
         if times := self.stored("metered", meter):
             statement = "UPDATE metered SET value = value + 7, version = {}"
             for ts in self.edit(statement, "metered", meter, times):
-                self.grid.tables["metered"][meter][ts] += 7
+                self.grid.put("metered", meter, ts, self.grid.tables["metered"][meter][ts] + 7)
         return bool(times)
 
     def delete(self) -> bool:
@@ -284,7 +342,7 @@ class Clerk(Inspector):
 
     def erase_past(self) -> bool:
         before = self.past(FIRST)
-        if before < self.first_whole_hour():   # Nothing finer is left to divide an hour by.
+        if before < self.grid.first_whole_hour():   # Nothing finer is left to divide an hour by.
             before -= before % HOUR_MS
         return self.erase(self.random.choice(self.meters), before)
 
@@ -314,10 +372,6 @@ class Clerk(Inspector):
                 self.write(table, [(meter, ts, 1), (meter, ts - 1, 1)])
         return True
 
-    def vacuum(self) -> bool:
-        self.attempt(self.any_node(), "SET statement_timeout = '2s'; VACUUM metered")
-        return True
-
     def replace_views(self) -> bool:
         if not self.has_rested("replace_views"):
             return False
@@ -333,7 +387,7 @@ class Clerk(Inspector):
 
         It waits for the end of an upgrade, during which an erasure cannot lower totals without records.
         """
-        if self.run.is_upgrading or not self.has_rested("change_retention"):
+        if self.run.is_upgrading or self.lacks_lake or not self.has_rested("change_retention"):
             return False
         if not self.grid.expiring_before:
             first = min(ts for _, ts, _ in self.grid.rows("metered")) // HOUR_MS + HELD_BY_CHANGES_H
@@ -349,6 +403,31 @@ class Clerk(Inspector):
             self.grid.expire(self.retained_from())
         else:
             return False
+        return True
+
+    def swap_column(self) -> bool:
+        """Each table gains a spare column and loses its former one, whose field the replays go on sending."""
+        if self.run.is_upgrading or not self.has_rested("swap_column"):
+            return False
+        for table in TABLES:
+            old, new, start = self.spares.get(table), next(self.versions), time.time()
+            self.insist(f"ALTER TABLE {table} ADD COLUMN IF NOT EXISTS spare_{new} int")
+            self.run.recorder.add(ColumnAdding(start, time.time(), table))
+            if old:
+                self.expect_no_row(table, f"spare_{old} <> {old}")
+                self.insist(f"ALTER TABLE {table} DROP COLUMN IF EXISTS spare_{old}")
+            self.expect_no_row(table, f"spare_{new} IS NOT NULL")
+            self.spares[table] = new
+        return True
+
+    def expect_no_row(self, table: str, condition: str) -> None:
+        query = f"SELECT id, ts FROM {table} WHERE {condition}"
+        self.expect(query, [], map(tuple, self.insist(query)), "swap_column")
+
+    def copy_to_temporary_table(self) -> bool:
+        if self.run.is_upgrading:
+            return False
+        self.compare(self.random.sample(self.grid.relations(), 2), "temporary_table", through_copy=True)
         return True
 
     def back_up(self) -> bool:

@@ -40,12 +40,15 @@ def succeeded(status: int, reply: dict[str, Any]) -> dict[str, Any]:
 
 
 class Client:
-    def __init__(self, addresses: Sequence[str], authority: Path | None = None, login: str = "") -> None:
-        """Uses TLS if there is an `authority`. `login` is USER:PASSWORD."""
+    def __init__(self, addresses: Sequence[str], authority: Path | None = None, login: str = "",
+                 token: str = "") -> None:
+        """Uses TLS if there is an `authority`. `login` is USER:PASSWORD, and a `token` takes its place."""
         self.addresses = addresses
         self._tls = ssl.create_default_context(cafile=authority) if authority else None
         basic = base64.b64encode(login.encode()).decode()
         self._headers = {"Authorization": f"Basic {basic}"} if login else {}
+        if token:
+            self._headers["Authorization"] = f"Bearer {token}"
 
     @contextmanager
     def _request(self, node: int, path: str, body: str | bytes | None, seconds: float,

@@ -8,10 +8,13 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from functools import cache
+from itertools import pairwise
 from zoneinfo import ZoneInfo
 
 HOUR_MS, DAY_MS = 3_600_000, 86_400_000
 FOR_LONG = "'20000 days'"
+LEAST_PICKED = 500   # A view of rows leaves out lower readings.
+WITHIN_MS = 1_200_000
 
 Series = dict[int, dict[int, int]]     # A table's values, by id and time.
 Windows = dict[int, list[list[int]]]   # By their ends. A row is a group, its count and its total.
@@ -40,22 +43,43 @@ class GridView:
     is_rollup: bool = True
     factor: int = 1
     picks: bool = False  # In place of a total, it has the meter with the greatest value.
+    is_of_rows: bool = False   # Its windows last a second, so a closed one has one row for a meter at most.
+    reach: int = 0      # If it joins PREVIOUS, within this. Its values are then the differences from that.
+    # Its groups and totals pass through a bytea and a time. A view on a view reads them from those columns.
+    is_typed: bool = False
+
+    def window_of(self, ts: int) -> tuple[int, int]:
+        return (ts - ts % 1000, ts - ts % 1000 + 1000) if self.is_of_rows else window_of(ts, self.zone)
 
     def definition(self) -> str:
         size = f"'1 day', zone => '{self.zone}'" if self.zone else "'1 hour'"
         rows = f"{self.source}, window_start" if self.source else "metered, ts"
         count, value = ("sum(n)", "total") if self.source else ("count(*)", "m.value")
-        total = f"sum({value} * {self.factor})"
+        joins = JOINS if self.group == "district" else ""
+        if self.reach:
+            joins += f" JOIN PREVIOUS(metered, m.ts, within => '{self.reach} ms') p ON p.id = m.id"
+            value = "(m.value - p.value)"
+        if self.is_typed and self.source:
+            value = "extract(epoch FROM clock) * 1000"
+        total, rest = f"sum({value} * {self.factor})", "GROUP BY 1, 2, 3"
+        more = ", m.ts" if self.is_of_rows else ""
+        if self.is_typed and not self.source:
+            more = f", {MARK} AS mark, time '00:00' + {total} * interval '1 ms' AS clock"
+            rest += ", 6"
+        if self.is_of_rows:
+            size, count, total, rest = "'1 second'", "1", value, f"WHERE m.value >= {LEAST_PICKED}"
         if self.picks:
             total = f"max_by({'m.member' if self.source else 'm.id'}, {value})"
         return f"""{self.name} WITH (restate_within = 'forever'
                                      {f", retention = {FOR_LONG}" if self.is_rollup else ""}) AS
             SELECT window_start, window_end, {GROUPS[self.group]} AS member, {count}::bigint AS n,
-                   {total}::bigint AS total
-            FROM TUMBLE({rows}, {size}) m {JOINS if self.group == "district" else ""} GROUP BY 1, 2, 3"""
+                   {total}::bigint AS total {more}
+            FROM TUMBLE({rows}, {size}) m {joins} {rest}"""
 
 
-GROUPS = {"meter": "m.id", "district": "coalesce(d.value, -1)", "same": "member", "parity": "member % 2"}
+GROUPS = {"meter": "m.id", "district": "coalesce(d.value, -1)", "same": "member", "parity": "member % 2",
+          "marked": "convert_from(btrim(mark, '\\x00ff'), 'UTF8')::int"}
+MARK = "bytea '\\x00' || convert_to(m.id::text, 'UTF8') || bytea '\\xff00'"
 JOINS = "JOIN AS_OF(wiring, m.ts) w ON w.id = m.id LEFT JOIN AS_OF(districts, m.ts) d ON d.id = w.value"
 VIEWS = [GridView("meter_hours", "meter"),
          GridView("meter_days", "same", "Europe/Berlin", "meter_hours"),
@@ -64,13 +88,20 @@ VIEWS = [GridView("meter_hours", "meter"),
          GridView("district_days", "same", "Europe/Berlin", "district_hours"),
          GridView("priced", "district", is_rollup=False),
          GridView("priced_days", "meter", "Europe/Berlin", is_rollup=False)]
-# The previous release lacks max_by().
+# The previous release lacks max_by(), views of rows, PREVIOUS, time and bytea.
 NEW_VIEWS = [GridView("district_peaks", "district", picks=True),
-             GridView("peak_days", "parity", "Europe/Berlin", "meter_hours", picks=True)]
+             GridView("peak_days", "parity", "Europe/Berlin", "meter_hours", picks=True),
+             GridView("high_readings", "meter", is_of_rows=True),
+             GridView("high_steps", "meter", is_rollup=False, is_of_rows=True, reach=WITHIN_MS),
+             GridView("district_steps", "district", is_rollup=False, reach=WITHIN_MS),
+             GridView("typed_hours", "meter", is_typed=True),
+             GridView("typed_days", "marked", "Europe/Berlin", "typed_hours", is_typed=True)]
 # Their values are a meter's reading, a meter's feeder, and a feeder's district.
 TABLES = {"metered": "event_time = 'ts', partitions = 3, feed_timeout = 'never'",
           "wiring": "valid_from = 'ts', colocate_with = 'metered'", "districts": "valid_from = 'ts'"}
 ERASED_FROM = ["metered", "wiring"]
+# A row policy on each of these lets a tenant see the even meters. Their first column is the meter.
+RESTRICTED = ["metered", "meter_hours", "meter_days", "priced_days"]
 CREATE_GRID = [
     *(f"""CREATE TABLE IF NOT EXISTS {table} (id int, ts timestamptz, value int, version int NOT NULL,
             PRIMARY KEY (id, ts)) WITH (version_column = 'version', {options})"""
@@ -85,6 +116,9 @@ class Grid:
     def __init__(self) -> None:
         self.tables: dict[str, Series] = {table: defaultdict(dict) for table in TABLES}
         self.deleted: set[tuple[int, int, int]] = set()   # The records that the audit trail has as such.
+        # What the current change has done to the lake, as in LakeChange. The clerk clears these.
+        self.news: list[tuple[int, int, int | None]] = []
+        self.erasure: tuple[int, float] | None = None
         self.erased_before: dict[int, float] = defaultdict(float)
         self.retained_from = 0
         self.expiring_before = 0   # Records before it may go at any moment.
@@ -100,11 +134,17 @@ class Grid:
     def put(self, table: str, key: int, ts: int, value: int) -> None:
         if table not in ERASED_FROM or ts >= self.erased_before[key]:
             self.tables[table][key][ts] = value
+            if table == "metered":
+                self.news.append((key, ts, value))
 
     def delete(self, table: str, key: int, ts: int) -> None:
         value = self.tables[table][key].pop(ts)
         if table == "metered":
             self.deleted.add((key, ts, value))
+            self.news.append((key, ts, None))
+
+    def first_whole_hour(self) -> int:
+        return self.retained_from + -self.retained_from % HOUR_MS
 
     def expire(self, retained_from: int) -> None:
         """Retention has stopped, and says that it got that far."""
@@ -116,25 +156,30 @@ class Grid:
     def erase(self, meter: int, before: float) -> None:
         feeder = in_force(self.tables["wiring"][meter], int(before)) if before < math.inf else None
         self.erased_before[meter] = max(self.erased_before[meter], before)
+        self.erasure = meter, before
+        self.news += [(meter, ts, None) for ts in self.tables["metered"][meter]
+                      if self.first_whole_hour() <= ts < before]
         for table in ERASED_FROM:
             self._forget(table, meter, before)
         if feeder is not None:
             self.put("wiring", meter, int(before), feeder)
         self.deleted = {(key, ts, value) for key, ts, value in self.deleted if key != meter or ts >= before}
-        hours = self.windows["meter_hours"]
-        hours |= {end: [row for row in hours[end] if row[0] != meter] for end in hours if end <= before}
+        for view in self.views.values():
+            if view.is_rollup and view.group == "meter":
+                ends = self.windows[view.name]
+                ends |= {end: [row for row in ends[end] if row[0] != meter] for end in ends if end <= before}
 
     def _forget(self, table: str, key: int, before: float) -> None:
         self.tables[table][key] = {ts: value for ts, value in self.tables[table][key].items() if ts >= before}
 
     def recompute(self) -> None:
         for view in self.views.values():
-            groups: dict[tuple[int, int], list[tuple[int, int, int]]] = defaultdict(list)
+            groups: dict[tuple[int, int, int], list[tuple[int, int, int]]] = defaultdict(list)
             for ts, key, count, total in self._input(view):
                 if (member := self._member(view, key, ts)) is not None:
-                    groups[window_of(ts, view.zone)[1], member].append((total, key, count))
+                    groups[view.window_of(ts)[1], member, ts * view.is_of_rows].append((total, key, count))
             windows = {end: rows for end, rows in self.windows[view.name].items() if self._stays(view, end)}
-            for (end, member), group in sorted(groups.items()):
+            for (end, member, _), group in sorted(groups.items()):
                 if not self._stays(view, end):
                     totals, _, counts = zip(*group)
                     total = max(group)[1] if view.picks else sum(totals) * view.factor
@@ -143,12 +188,22 @@ class Grid:
 
     def _stays(self, view: GridView, end: int) -> bool:
         """Whether the window has lost input, and so stays as it is. No source here loses a window."""
-        return not view.source and window_of(end - 1, view.zone)[0] < self.retained_from
+        return not view.source and view.window_of(end - 1)[0] - view.reach < self.retained_from
 
     def _input(self, view: GridView) -> Iterator[list[int]]:
         if view.source:
             return ([end - 1, *row] for end, rows in self.windows[view.source].items() for row in rows)
-        return ([ts, meter, 1, value] for meter, ts, value in self.rows("metered"))
+        return self._readings(view)
+
+    def _readings(self, view: GridView) -> Iterator[list[int]]:
+        for meter, values in self.tables["metered"].items():
+            for before, ts in pairwise([None, *sorted(values)]):
+                if ts is None or (view.is_of_rows and values[ts] < LEAST_PICKED):
+                    continue
+                if not view.reach:
+                    yield [ts, meter, 1, values[ts]]
+                elif before is not None and before >= ts - view.reach:
+                    yield [ts, meter, 1, values[ts] - values[before]]
 
     def _member(self, view: GridView, key: int, ts: int) -> int | None:
         if view.group != "district":
@@ -163,6 +218,6 @@ class Grid:
         if relation in self.tables:
             return [(key, *each) for key, values in self.tables[relation].items() for each in values.items()]
         view = self.views[relation]
-        rows = [(member, window_of(end - 1, view.zone)[0], *values)
+        rows = [(member, view.window_of(end - 1)[0], *values)
                 for end, rows in self.windows[relation].items() for member, *values in rows]
-        return [row for row in rows if view.is_rollup or row[1] >= self.retained_from]
+        return [row for row in rows if view.is_rollup or row[1] - view.reach >= self.retained_from]

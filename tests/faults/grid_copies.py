@@ -6,7 +6,7 @@ import time
 from functools import partial
 from typing import Any
 
-from .actor import Run
+from .actor import Actor, Run
 from .clerk import FIRST, Clerk, Inspector
 from .client import time_of, time_text
 from .history import Delivery, GridFollower
@@ -16,12 +16,16 @@ from .readers import Listener
 class GridSubscriber(Listener):
     """Applies emit=changes, and reads a period again if it is told that that has changed."""
 
-    def __init__(self, run: Run, view: str, node: int) -> None:
-        super().__init__(run, f"{view}_subscriber", view, FIRST, node, "changes")
+    def __init__(self, run: Run, view: str, node: int, tenant: Actor | None = None) -> None:
+        super().__init__(run, f"{view}_{'tenant' if tenant else 'subscriber'}", view, FIRST, node, "changes")
+        self.reader = tenant or self
+        self.client = self.reader.run.client
         self.ends: set[int] = set()
 
     def __call__(self) -> None:
-        self.run.recorder.add(GridFollower(self.name, self.view_name, self.node))
+        is_tenant = self.reader is not self   # It has had to wait for the end of any upgrade.
+        self.run.recorder.add(GridFollower(self.name, self.view_name, self.node, is_tenant,
+                                           began=time.time() if is_tenant else 0))
         self.keep_listening()
 
     def finished(self) -> bool:
@@ -32,9 +36,10 @@ class GridSubscriber(Listener):
         self.take(time_of(message["window_end"]), message["whole"], rows, removed)
 
     def on_changed(self, start: int, end: int) -> None:
-        rows = self.insist(f"""SELECT window_end, member, n, total FROM {self.view_name}
-                               WHERE window_end > '{time_text(start)}' AND window_end <= '{time_text(end)}'
-                                 AND window_status IN ('final', 'restated')""")
+        rows = self.reader.insist(f"""
+            SELECT window_end, member, n, total FROM {self.view_name}
+            WHERE window_end > '{time_text(start)}' AND window_end <= '{time_text(end)}'
+              AND window_status IN ('final', 'restated')""")
         windows: dict[int, list[list[Any]]] = {had: [] for had in self.ends if start < had <= end}
         for window_end, *row in rows:
             windows.setdefault(time_of(window_end), []).append(row)

@@ -20,6 +20,8 @@ FEED_TIMEOUT_S = 10
 CHANGE_DELAY_MOST_S = 60   # By promise 3.
 MAX_AHEAD_MS = 600_000
 RETENTION_MS, RECENT_VIEW_SIZE_MS = 30_000, 5000
+LAKE_PERIOD_MS = 3_600_000   # As the grid's windows, so a record that can change is in a whole period.
+CLOCK_FAULTS = ["wrong_clock", "jumping_clock", "start_with_wrong_clock"]
 PASSWORD = "hush"   # Of every user.
 KILLED = "killed"   # The error of a `millrace feed` that was given up.
 
@@ -57,6 +59,7 @@ class View:
     top: int | None = None   # It keeps only so many groups of a window: those with the greatest totals.
     is_rollup: bool = False
     is_stacked: bool = False  # It reads a roll-up that has a row for each record.
+    only_member: int | None = None   # It stands for what a row policy leaves of a view.
 
 
 @dataclass
@@ -357,6 +360,42 @@ class GridFollower:
     name: str
     view: str
     node: int | None = None
+    is_restricted: bool = False   # A row policy leaves it the even meters.
+    began: float = 0              # The time for an earlier change runs from then.
+
+
+@dataclass
+class LakeOpening:
+    """From the first try to create the grid's lake until one has succeeded."""
+    start: float
+    end: float
+
+
+@dataclass
+class LakeChange:
+    """The values that a change gave to records of the grid, in order. None stands for a removal."""
+    start: float
+    end: float
+    records: list[tuple[int, int, int | None]]
+    sealed: int                                # The watermark afterwards.
+    erasure: tuple[int, float] | None = None   # Its meter, and the time before which it takes the records.
+
+
+@dataclass
+class LakeRead:
+    """The rows of the files that are new or replaced since the last read. A file that has gone has None."""
+    start: float
+    end: float
+    complete_before: int   # What the lake said of itself before the files were read.
+    files: dict[str, list[list[int]] | None]
+    is_last: bool = False
+
+
+@dataclass
+class Vacuum:
+    """A VACUUM of the grid that has succeeded."""
+    start: float
+    end: float
 
 
 @dataclass
@@ -376,6 +415,16 @@ class Trespass:
     revocation: str
     statement: str
     status: int   # 0 if no reply came.
+
+
+@dataclass
+class TokenUse:
+    """A request by a provider's token was answered, or else refused because that had expired."""
+    start: float
+    end: float
+    node: int
+    expiry: int
+    was_answered: bool
 
 
 @dataclass
@@ -399,6 +448,14 @@ class CopyDrop:
 
 
 @dataclass
+class ColumnAdding:
+    """From the first try to add a column to one of the grid's tables until one has succeeded."""
+    start: float
+    end: float
+    table: str
+
+
+@dataclass
 class Breakdown:
     """A node ended by itself, or the cluster did not heal."""
     at: float
@@ -409,8 +466,9 @@ KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, V
                                           Progress, Refusal, Stored, RecentWrite, RecentRead, RollupRead,
                                           RecentFinal, NamedWrite, Transfer, Audit, Fault, Outage, Isolation,
                                           Breakdown, Command, Publication, Delivery, GridRead, GridWindow,
-                                          GridFollower, SummarizedRead, Trespass, AuditLog,
-                                          Finalizing, CopyDrop)}
+                                          GridFollower, SummarizedRead, Trespass, TokenUse, AuditLog,
+                                          Finalizing, CopyDrop, LakeOpening, LakeChange, LakeRead, Vacuum,
+                                          ColumnAdding)}
 E = TypeVar("E")
 
 

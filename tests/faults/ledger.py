@@ -161,8 +161,9 @@ class Ledger:
         if (view.name, window_end) not in self._groups:
             members = defaultdict(list)
             for entry in self.between(window_end - view.size, window_end):
-                if entry[0].value >= view.least_value:
-                    members[getattr(entry[0], view.group)].append(entry)
+                member = getattr(entry[0], view.group)
+                if entry[0].value >= view.least_value and view.only_member in (None, member):
+                    members[member].append(entry)
             self._groups[view.name, window_end] = {
                 member: Group(entries, aggregate([record for record, _ in entries]),
                               max(fate.possible for _, fate in entries))

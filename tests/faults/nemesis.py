@@ -13,13 +13,12 @@ from pathlib import Path
 
 from harness.cluster import eventually
 
-from .history import Breakdown, Fault, Isolation, Outage, Recorder
+from .history import CLOCK_FAULTS, Breakdown, Fault, Isolation, Outage, Recorder
 from .network import Link
 from .victims import Victims
 
 PROCESS_FAULTS = ["kill", "reboot", "pause", "kill_all", "reboot_all", "kill_two", "pause_two", "depose"]
 NETWORK_FAULTS = ["isolate", "mute", "deafen", "cut_link", "cut_one_way", "isolate_all", "delay"]
-CLOCK_FAULTS = ["wrong_clock", "jumping_clock", "start_with_wrong_clock"]
 DISK_FAULTS = ["empty_disk", "old_disk", "old_disk_and_reboot", "flip_log", "flip_component", "flip_manifest",
                "amnesia", "old_machine"]
 FORGETTING = ["empty_disk", "old_disk", "old_disk_and_reboot", "old_machine"]

@@ -30,6 +30,7 @@ class Publisher(Actor):
         self.sequences = Counter[str]()
         self.ends: dict[str, set[str]] = defaultdict(set)   # Of the windows that each has sent.
         self.lock = threading.Lock()
+        self.has_new_views = not run.is_upgrading
 
     def __call__(self) -> None:
         with closing(TransactionalBroker(self.on_commit)) as broker, closing(Receiver(self.on_post)) as hook:
@@ -44,6 +45,10 @@ class Publisher(Actor):
             self.create_for_grid("meter_hours", f"{kafka}, topic = 'meter_hours'")
             for name in "district_days", "priced":
                 self.create_for_grid(name, webhook)
+            if self.has_new_views:
+                broker.create_topic("high_steps", 2, self.random.choice(POLICIES))
+                self.create_for_grid("high_steps", f"{kafka}, topic = 'high_steps'")
+                self.create_for_grid("district_steps", webhook)
             while not self.run.given_up.wait(1) and not self.is_done():
                 pass
 

@@ -134,6 +134,7 @@ class Listener(Actor, ABC):
     def __init__(self, run: Run, name: str, view_name: str, since: int, node: int | None, emit: str) -> None:
         super().__init__(run, name)
         self.view_name, self.since, self.node, self.emit = view_name, since, node, emit
+        self.client = run.client
         self.cursor = ""
         self.connections = 0
 
@@ -168,7 +169,7 @@ class Listener(Actor, ABC):
         self.connections += 1
         rows: list[list[Any]] = []
         removed: list[int] = []
-        for message in self.run.client.stream(
+        for message in self.client.stream(
                 node, f"/v1/subscribe?view={self.view_name}&emit={self.emit}&{position}", silence_s=5):
             if message["type"] == "error":
                 raise Failed(200, message["error"])

@@ -40,10 +40,11 @@ class Clients:
             ColumnAdder(run, "columns"), Bookkeeper(run, "bookkeeper"), self.clerk,
             *([Archivist(run, "archivist")] if run.backups else []),
             *(Reader(run, f"reader_{n}", n) for n in nodes), *(Prober(run, f"prober_{n}", n) for n in nodes)])
+        new_views = [] if run.is_upgrading else ["high_readings"]
         self._watchers = run.start([
-            *more_watchers,
+            *more_watchers, *([self.clerk.lake] if self.clerk.lake else []),
             *(GridSubscriber(run, view, n % len(nodes))
-              for n, view in enumerate(["meter_days", "total_days", "district_hours"])),
+              for n, view in enumerate(["meter_days", "total_days", "district_hours", *new_views])),
             *(Subscriber(run, f"on_node_{n}", EACH_SECOND, n) for n in nodes),
             Subscriber(run, "roamer", SLIDING), Subscriber(run, "finals_only", EACH_SECOND, emit="final"),
             Subscriber(run, "wide_roamer", BY_METER, emit="final"), Sleeper(run, "sleeper", BY_METER),
@@ -51,6 +52,9 @@ class Clients:
             Subscriber(run, "roaming_changes", SLIDING, emit="changes"),
             Subscriber(run, "top_changes", TOP_METERS, 1, emit="changes"),
             Subscriber(run, "top_roamer", TOP_METERS, emit="final"), RecentReader(run, "recent_reader")])
+
+    def add_watchers(self, *watchers: Callable[[], None]) -> None:
+        self._watchers += self._run.start(watchers)
 
     def finish(self, *meanwhile: Callable[[], None]) -> None:
         """Ends the load, closes the windows and reads everything back. The faults must be over.

@@ -6,12 +6,13 @@ from dataclasses import replace
 import pytest
 
 from .check import check
-from .check_faults import LOST_RECEIPTS_OF_A_COPY, OUTRUN_BY_FINALIZING, assured_progress
-from .history import (LATENESS_MS, PASSWORD, Audit, AuditLog, Breakdown, Call, Command, Count, Delivery,
-                      Fault, GridFollower, GridRead, GridWindow, History, Isolation, NamedWrite, Outage,
-                      Progress, Publication, RecentFinal, RecentRead, RecentWrite, Record, Refusal,
-                      RollupRead, Stored, Subscription, SummarizedRead, TableRead, Transfer, Trespass, View,
-                      ViewRead, Window, Write)
+from .check_faults import LOST_RECEIPTS_OF_A_COPY, OUTRUN_BY_A_COLUMN, OUTRUN_BY_FINALIZING, assured_progress
+from .history import (LATENESS_MS, PASSWORD, Audit, AuditLog, Breakdown, Call, ColumnAdding, Command, Count,
+                      Delivery, Fault, GridFollower, GridRead, GridWindow, History, Isolation, LakeChange,
+                      LakeOpening, LakeRead, NamedWrite, Outage, Progress, Publication, RecentFinal,
+                      RecentRead, RecentWrite, Record, Refusal, RollupRead, Stored, Subscription,
+                      SummarizedRead, TableRead, TokenUse, Transfer, Trespass, Vacuum, View, ViewRead, Window,
+                      Write)
 from .schema import aggregate
 
 A, B, C = Record(1, 100_100, 0, 7), Record(2, 100_900, 0, 14), Record(1, 101_000, 0, 21)
@@ -19,6 +20,8 @@ LATE = Record(3, 100_500, 0, 70)
 ROW_A, ROW_AB, ROW_C = [0, 1, 7, 7, 1, 1.0], [0, 2, 21, 7, 2, 3.0], [0, 1, 21, 21, 1, 3.0]
 ROW_RESTATED = [0, 3, 91, 7, 3, 13.0]
 CREATION = ["CREATE ROLE", "ann", "ok", 1, "password"]
+HOUR = 3_600_000
+KEPT, CORRECTED, ERASED = [1, 10, 5], [1, 10, 6], [2, 10, 7]   # Records of the lake.
 
 
 class Story:
@@ -62,6 +65,16 @@ class Story:
         self.grid_replaced = GridWindow(13.0, 13.1, "hours", 3600, [[1, 1, 12]], "replace_views")
         self.grid_sent = Delivery(10.5, "g", 3600, True, [[1, 1, 5]], [])
         self.grid_resent = Delivery(12.0, "g", 3600, False, [[1, 1, 6]], [])
+        self.tenant = GridFollower("t", "hours", 0, is_restricted=True)
+        self.lake = LakeOpening(1.0, 1.1)
+        self.lake_load = LakeChange(10.0, 10.1, [(1, 10, 5), (2, 10, 7), (1, HOUR, 8)], HOUR)
+        self.lake_first = LakeRead(11.0, 11.1, HOUR, {"a": [KEPT], "b": [ERASED]})
+        self.lake_update = LakeChange(12.0, 12.1, [(1, 10, 6)], HOUR)
+        self.lake_second = LakeRead(13.0, 13.1, HOUR, {"a": [CORRECTED]})
+        self.lake_erasure = LakeChange(14.0, 14.1, [(2, 10, None)], HOUR, erasure=(2, HOUR))
+        self.vacuum = Vacuum(15.0, 16.0)
+        self.lake_third = LakeRead(16.1, 16.2, HOUR, {"b": []})
+        self.lake_last = LakeRead(80.0, 80.1, HOUR, {"a": [CORRECTED], "b": []}, is_last=True)
         self.command = Command(103.0, 104.0, "restore", 1, "SQLSTATE 57P03")
         self.transfer = Transfer(110.0, 110.1, 1, commits=True, done=True)
         self.given_up = Transfer(110.2, 110.3, 2, commits=True, done=False)
@@ -109,6 +122,21 @@ def test_an_honest_history_passes() -> None:
     ("3: a follower of the grid is left", drop("grid_resent")),
     ("3: a follower of the grid is left", add(Delivery(14.0, "g", 3600, False, [[1, 1, 5]], []))),
     ("3: a follower of the grid is left", add(Delivery(14.0, "g", 7200, True, [[1, 1, 5]], []))),
+    ("3: a follower of the grid is left", add(Delivery(12.0, "t", 3600, True, [[1, 1, 6]], []))),
+    ("lake: a reader sees no record twice", change("lake_second", files={"c": [CORRECTED]})),
+    ("lake: a reader sees no record twice", change("lake_first", files={"a": [KEPT, KEPT], "b": [ERASED]})),
+    ("lake: a file has only what the table had", change("lake_second", files={"a": [[1, 10, 9]]})),
+    ("lake: a file has only what the table had", change("lake_first", files={"a": [CORRECTED, ERASED]})),
+    ("lake: a file has only what the table had", change("lake_second", files={"c": [[1, HOUR, 8]]})),
+    ("lake: a file has only what the table had", change("lake_third", files={"a": [KEPT], "b": []})),
+    ("lake: a file has only what the table had", change("lake_last", files={"b": [ERASED]})),
+    ("lake: no file is deleted", change("lake_third", files={"b": None})),
+    ("lake: a change reaches the files", change("lake_second", start=72.2, files={})),
+    ("lake: VACUUM waits for an erasure", change("lake_third", files={})),
+    ("lake: a period that is called complete", change("lake_first", files={"a": [KEPT]})),
+    ("lake: in the end it equals the table", add(LakeChange(70.0, 70.1, [(1, 10, None)], HOUR))),
+    ("lake: in the end it equals the table", add(LakeChange(70.0, 70.1, [], 2 * HOUR))),
+    ("lake: it can be read at the end", drop("lake_last")),
     ("6: only a fault fails a backup", change("command", error="SQLSTATE 58030")),
     ("6: only a fault fails a backup", change("command", status=-6)),
     ("6: only a fault fails a backup", change("command", name="backup", error=OUTRUN_BY_FINALIZING)),
@@ -179,6 +207,8 @@ def test_an_honest_history_passes() -> None:
     ("6: a write that has its majorities", change("first", error="{'code': '57P03'}")),
     ("5: summaries follow every change", change("summarized", shown=[[0, 1, 3]])),
     ("6: a revocation holds on every node", change("trespass", status=200)),
+    ("6: a token works until it expires", add(TokenUse(101, 102, 0, 100, True))),
+    ("6: a token works until it expires", add(TokenUse(101, 102, 0, 103, False))),
     ("6: the audit log holds no password", change("log", rows=[[*CREATION[:4], PASSWORD]])),
     ("6: the audit log tells of a change once", change("log", rows=[CREATION, CREATION])),
     ("6: the audit log tells of", change("log", rows=[["CREATE ROLE", "ann", "failed", 1, None]])),
@@ -214,6 +244,22 @@ def test_a_window_in_doubt_may_come_unchanged_but_not_wrong(rows: list[list[obje
     assert (story.violated() == "") == is_right
 
 
+@pytest.mark.parametrize("began, is_right", [(11.15, False), (11.25, True)])
+def test_a_change_is_timed_from_when_its_follower_began(began: float, is_right: bool) -> None:
+    story = Story()
+    story.grid_follower.began, story.grid_resent.at = began, 71.2
+    assert (story.violated() == "") == is_right
+
+
+@pytest.mark.parametrize("erasure, rows, is_right", [
+    ((1, HOUR), [], True), ((1, HOUR), [CORRECTED], True), ((1, 10), [], False), ((3, HOUR), [], False)])
+def test_only_its_erasure_may_take_an_expired_record_from_the_lake(
+        erasure: tuple[int, int], rows: list[list[int]], is_right: bool) -> None:
+    story = Story()
+    story.extra, story.lake_last.files["a"] = LakeChange(70.0, 70.1, [], HOUR, erasure), rows
+    assert (story.violated() == "") == is_right
+
+
 @pytest.mark.parametrize("meters, is_right", [([2], True), ([1], False), ([], False), ([1, 2], False)])
 def test_a_top_has_the_greatest_groups_and_no_others(meters: list[int], is_right: bool) -> None:
     story = Story()
@@ -229,6 +275,16 @@ def test_a_top_has_the_greatest_groups_and_no_others(meters: list[int], is_right
 def test_only_an_outage_or_the_subscribers_own_node_excuses_a_delay(cause: object, excuses: bool) -> None:
     story = Story()
     story.next_final.at, story.extra = 107.2, cause
+    assert (story.violated() == "") == excuses
+
+
+@pytest.mark.parametrize("adding, excuses", [
+    (ColumnAdding(103.5, 103.6, "metered"), True), (ColumnAdding(103.5, 103.6, "wiring"), False),
+    (ColumnAdding(102.0, 102.9, "metered"), False), (ColumnAdding(104.1, 104.2, "metered"), False)])
+def test_only_a_column_that_the_table_gains_meanwhile_excuses_a_backup(adding: object, excuses: bool) -> None:
+    story = Story()
+    change("command", name="backup", error=OUTRUN_BY_A_COLUMN.format("metered"))(story)
+    story.extra = adding
     assert (story.violated() == "") == excuses
 
 

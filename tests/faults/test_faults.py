@@ -8,11 +8,12 @@ import pytest
 
 from faults.check import check
 from faults.clerk import CHANGES
-from faults.history import Fault, GridRead, History, Write
+from faults.history import Fault, GridRead, History, Window, Write
 from faults.local import fault_run, upgrade_run
 from faults.moves import MOVES
 from faults.nemesis import FILES, KINDS
 from faults.upgrades import UPGRADE_KINDS
+from harness import parquet
 
 SEED, SECONDS = 1, 150
 
@@ -39,6 +40,7 @@ def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
                  "3: a follower of the grid is left with its view",
                  "3: a roll-up outlives its records", "3: only a late record changes a final"):
         assert verdict.checks[rule], f"nothing tested that {rule}"
+    assert verdict.checks["lake: in the end it equals the table"] or not parquet.IS_AVAILABLE
     shutil.rmtree(directory)
 
 
@@ -62,6 +64,9 @@ def test_the_promises_hold_through_an_upgrade_from_the_previous_release(tmp_path
     print(verdict)
     assert not verdict.violations, f"the history, logs and data are in {directory}"
     assert {fault.name for fault in history.all(Fault)} == set(UPGRADE_KINDS)
+    assert any(window.rows for window in history.all(Window) if window.subscriber.startswith("tenant"))
+    assert any(window.rows for window in history.all(Window) if window.subscriber == "signed_on")
+    assert any(read.change == "as_tenant" for read in history.all(GridRead))
     for rule in ("5: summaries follow every change", "6: a revocation holds on every node",
                  "6: the audit log tells of a change once, and truly", "3: a final equals the recomputation",
                  "3: Kafka gets each row once", "1: a restored grid equals its model"):

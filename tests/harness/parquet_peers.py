@@ -1,11 +1,13 @@
 """What parquet.py runs in conda-forge's Python. Only the standard library's values pass between them."""
 
 import io
+import json
 import pickle
 import sys
 import tempfile
 import traceback
 from datetime import datetime, timezone
+from pathlib import Path
 from typing import Any
 
 import duckdb
@@ -71,11 +73,43 @@ def read_by_pyarrow(data: bytes) -> tuple[list[str], list[tuple[Any, ...]]]:
 
 def ask_duckdb(data: bytes, query: str) -> tuple[list[str], list[tuple[Any, ...]]]:
     """Likewise, of a query that has {} for the file."""
-    with tempfile.NamedTemporaryFile(suffix=".parquet") as file, connect() as connection:
+    with tempfile.NamedTemporaryFile(suffix=".parquet") as file:
         file.write(data)
         file.flush()
-        answer = connection.sql(query.format(f"'{file.name}'"))
+        return ask_duckdb_of(query.format(f"'{file.name}'"))
+
+
+def ask_duckdb_of(query: str) -> tuple[list[str], list[tuple[Any, ...]]]:
+    """Likewise, of a query that names its files."""
+    with connect() as connection:
+        answer = connection.sql(query)
         return [str(kind) for kind in answer.types], rows_of(answer.to_arrow_table())
+
+
+def read_lake(location: str, stamps: dict[str, object], whole: bool) -> tuple[str | None, Any, Any]:
+    """Of a lake that is being written: its `complete_before`, its files' stamps, and each file's first three
+    columns, of which the second is a time and comes in milliseconds.
+
+    A file that has gone has None, and one whose stamp is as given is left out. If `whole`, DuckDB reads them
+    all instead, as it can when they no longer change.
+    """
+    progress = Path(location, "_manifests/progress.json")
+    complete_before = json.loads(progress.read_text())["complete_before"] if progress.exists() else None
+    found = {str(path.relative_to(location)): ((status := path.stat()).st_ino, status.st_mtime_ns)
+             for path in Path(location).glob("date=*/*.parquet")}
+    files: dict[str, Any] = {name: None for name in stamps if name not in found}
+    if whole and found:
+        files |= {name: [] for name in found}
+        query = f"""SELECT filename, #1, epoch_ms(#2), #3
+                    FROM read_parquet('{location}/**/*.parquet', union_by_name = true)"""
+        with connect() as connection:
+            for path, *row in connection.sql(query).fetchall():
+                files[str(Path(path).relative_to(location))].append(row)
+    for name in found:
+        if name not in files and found[name] != stamps.get(name):
+            _, rows = read_by_pyarrow(Path(location, name).read_bytes())
+            files[name] = [[key, round(at.timestamp() * 1000), value] for key, at, value, *_ in rows]
+    return complete_before, found, files
 
 
 def serve() -> None:

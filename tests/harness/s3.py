@@ -17,7 +17,7 @@ from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
-from urllib.parse import parse_qsl, quote, unquote
+from urllib.parse import parse_qsl, quote, unquote, urlencode
 from xml.sax.saxutils import escape
 
 from .cluster import PROGRAM, Cluster, Port, eventually, fetch
@@ -76,16 +76,24 @@ def scope_at(time: str) -> str:
     return f"{time[:8]}/{REGION}/s3/aws4_request"
 
 
-def enable_versioning(environment: dict[str, str]) -> None:
-    body = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+def request(environment: dict[str, str], method: str, path: str, query: dict[str, str] | None = None,
+            body: bytes = b"") -> bytes:
+    """To the bucket. It must succeed."""
     host, time = environment["AWS_ENDPOINT_URL"].split("/")[2], f"{datetime.now(timezone.utc):%Y%m%dT%H%M%SZ}"
     headers = {"host": host, "x-amz-content-sha256": hashlib.sha256(body).hexdigest(), "x-amz-date": time}
-    signature = signature_of("PUT", f"/{BUCKET}", {"versioning": ""}, headers, body)
+    signature = signature_of(method, f"/{BUCKET}{path}", query or {}, headers, body)
     headers["Authorization"] = (f"AWS4-HMAC-SHA256 Credential={ACCESS_KEY}/{scope_at(time)}, "
                                 f"SignedHeaders={';'.join(headers)}, Signature={signature}")
     with closing(HTTPConnection(host, timeout=60)) as connection:
-        connection.request("PUT", f"/{BUCKET}?versioning=", body, headers)
-        assert connection.getresponse().status == 200
+        connection.request(method, f"/{BUCKET}{quote(path)}?{urlencode(query or {})}", body, headers)
+        response = connection.getresponse()
+        assert response.status == 200, response.read()
+        return response.read()
+
+
+def enable_versioning(environment: dict[str, str]) -> None:
+    request(environment, "PUT", "", {"versioning": ""},
+            b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
 
 
 class Refusal(Exception):

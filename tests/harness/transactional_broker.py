@@ -122,8 +122,9 @@ class TransactionalBroker(ChangingBroker):
             kind, topic = request.read(1), request.text()
             for _ in request.count():
                 request.text()
-            entry = text("cleanup.policy") + text(self.policies[topic]) + bytes(3)
-            return struct.pack(">hh", 0, -1) + kind + text(topic) + array([entry])
+            settings = {"cleanup.policy": self.policies[topic], "delete.retention.ms": "86400000"}
+            entries = [text(name) + text(value) + bytes(3) for name, value in settings.items()]
+            return struct.pack(">hh", 0, -1) + kind + text(topic) + array(entries)
 
         return NOT_THROTTLED + array(answer() for _ in request.count())
 

@@ -7,6 +7,7 @@ import subprocess
 from collections.abc import Callable
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
 from uuid import UUID
@@ -39,6 +40,8 @@ COLUMNS: dict[str, tuple[str, str, Callable[[random.Random], object]]] = {
     "kind": ("text", "string()", lambda r: r.choice(["", "ok", "größer", "a,b\n"])),
     "note": ("text", "string()", lambda r: f"note {r.random()}"),
     "day": ("date", "date32()", lambda r: date(1970, 1, 1) + timedelta(r.randrange(-50_000, 50_000))),
+    "clock": ("time", "time64('us')", lambda r: (NOON + timedelta(r.random())).time()),
+    "raw": ("bytea", "binary()", lambda r: r.choice([b"", b" ", b"\\x00", r.randbytes(r.randrange(9))])),
     "seen": ("timestamptz", INSTANT,
              lambda r: NOON + timedelta(microseconds=r.randrange(-4 * 10**15, 10**15))),
 }
@@ -81,7 +84,7 @@ def test_every_writer_encoding_and_compression_gives_the_same_records(shared_clu
     node, rows = shared_cluster[0], draw(3000)
     create(node, "written")
     small: dict[str, Any] = {"data_page_size": 2000, "write_batch_size": 100, "row_group_size": 1100}
-    integers, strings = ["id", "ts", "small", "whole", "big", "day"], ["kind", "note", "vast"]
+    integers, strings = ["id", "ts", "small", "whole", "big", "day"], ["kind", "note", "vast", "raw"]
     ways: list[tuple[str, dict[str, Any]]] = [
         *(("by_pyarrow", {"compression": codec, "data_page_version": version, **small})
           for codec in ["none", "snappy", "gzip", "brotli", "lz4", "zstd"] for version in ["1.0", "2.0"]),
@@ -242,13 +245,20 @@ def test_an_erasure_finds_an_invalid_row_whose_text_is_cut(shared_cluster: Clust
     assert meters.aside("left(aside_raw, 12)") == [('{"meter":"9"',)]
 
 
+def test_a_file_that_is_named_parquet_is_not_taken_for_csv(shared_cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    (tmp_path / "day.parquet").touch()
+    loaded = shared_cluster.run("feed", meters.table, str(tmp_path / "day.parquet"), check=False)
+    assert loaded.returncode == 1 and "not Parquet: it is empty" in loaded.stderr
+    meters.node.sql("CREATE TABLE sites (id int)")
+    assert "is loaded with COPY" in shared_cluster.run("feed", "sites", "-", check=False).stderr
+
+
 def test_what_is_refused(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0])
     for statement, code in [
             ("COPY (SELECT 1 AS a, 2 AS a) TO STDOUT (FORMAT parquet)", "42701"),
-            ("COPY (SELECT 1) TO STDOUT (FORMAT parquet, HEADER)", "0A000"),
-            (f"CREATE PUBLICATION p FOR TABLE {meters.table} WITH (connector = 'parquet')", "0A000"),
-            (f"CREATE PUBLICATION p FOR TABLE {meters.view} WITH (connector = 'parquet')", "0A000")]:
+            ("COPY (SELECT 1) TO STDOUT (FORMAT parquet, HEADER)", "0A000")]:
         assert meters.node.http("/v1/sql", statement).json()["error"]["code"] == code, statement
     failed = meters.node.http("/v1/sql", "SELECT 1 / (g - 5) FROM generate_series(1, 9) g",
                               {"Accept": MEDIA_TYPE})

@@ -33,9 +33,12 @@ class Kind:
     as_protobuf: Callable[[Any], str] | None = None  # In its text format, where that is not the JSON.
 
 
+def protobuf_bytes(value: bytes) -> str:
+    return '"' + "".join(f"\\{byte:03o}" for byte in value) + '"'
+
+
 def protobuf_decimal(value: Decimal) -> str:
-    digits = "".join(f"\\{byte:03o}" for byte in int(value.scaleb(3)).to_bytes(9, signed=True))
-    return f'{{ value: "{digits}" scale: 3 }}'
+    return f"{{ value: {protobuf_bytes(int(value.scaleb(3)).to_bytes(9, signed=True))} scale: 3 }}"
 
 
 def integer(bits: int) -> Callable[[random.Random], int]:
@@ -65,6 +68,12 @@ KINDS = {
     "span": Kind("interval", lambda rng: timedelta(microseconds=rng.randrange(2**36)), "string",
                  "google.protobuf.Duration", str, str,
                  lambda span: f"{{ seconds: {span.seconds} nanos: {span.microseconds * 1000 + 999} }}"),
+    "clock": Kind("time", lambda rng: (START + timedelta(rng.random())).time(),
+                  {"type": "long", "logicalType": "time-micros"}, "string", str),
+    "coarse": Kind("time", lambda rng: (START + timedelta(milliseconds=rng.randrange(86_400_000))).time(),
+                   {"type": "int", "logicalType": "time-millis"}, "string", str),
+    "raw": Kind("bytea", lambda rng: rng.choice([b"\\x41", rng.randbytes(rng.randrange(5))]),
+                "bytes", "bytes", lambda raw: "\\x" + raw.hex(), as_protobuf=protobuf_bytes),
     "more": Kind("jsonb", lambda rng: {"n": rng.randrange(3)},
                  {"type": "record", "name": "More", "fields": [{"name": "n", "type": "int"}]}, "More",
                  as_protobuf=lambda more: f"{{ n: {more['n']} }}"),
@@ -116,9 +125,8 @@ def test_random_records_are_stored_as_they_were_meant(shared_cluster: Cluster, t
                                                       encoding: str) -> None:
     node, table, rng = shared_cluster[0], f"from_{encoding}", random.Random(1)
     defaults = {name: kind.draw(rng) for name, kind in KINDS.items()}
-    columns = "".join(
-        f"{name} {KINDS[name].sql} DEFAULT $${json.dumps(value) if name == 'more' else value}$$, "
-        for name, value in defaults.items())
+    texts = defaults | {"more": json.dumps(defaults["more"]), "raw": KINDS["raw"].as_json(defaults["raw"])}
+    columns = "".join(f"{name} {KINDS[name].sql} DEFAULT $${text}$$, " for name, text in texts.items())
     node.sql(f"""CREATE TABLE {table} (id int, ts timestamptz, {columns} PRIMARY KEY (id, ts))
                  WITH (event_time = 'ts', partitions = 1)""")
     null_sets: list[list[str]] = [[], [*KINDS][::2], [*KINDS][1::2]]

@@ -13,6 +13,7 @@ import pytest
 
 from harness.changing_broker import DENIED, ChangingBroker
 from harness.cluster import PROGRAM, Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import at
 from harness.programs import PREVIOUS
 from harness.proxies import behind_proxies
@@ -95,6 +96,35 @@ def test_a_refresh_after_a_change_saves_only_what_was_invalid(topic: ChangingTop
         run(topic, "ALTER TABLE {table} ADD COLUMN volts int")
     run(topic, "ALTER SUBSCRIPTION {table} REFRESH PUBLICATION")
     assert_each_is_saved_once(topic)
+
+
+@pytest.mark.parametrize("transform", [False, True])
+def test_a_subscription_goes_on_without_a_dropped_column(topic: ChangingTopic, transform: bool) -> None:
+    run(topic, "ALTER TABLE {table} ADD COLUMN volts int, ADD COLUMN amps int")
+    if transform:
+        fields = ", ".join(f"(value->>'{name}')::int AS {name}" for name in ("meter", "volts", "amps"))
+        run(topic, f"ALTER SUBSCRIPTION {{table}} SET (transform = $$SELECT {fields}, "
+                   "(value->>'ts')::timestamptz AS ts FROM message$$)")
+    for saved, change in (10, "DROP COLUMN volts"), (20, "ADD COLUMN volts int"), (30, ""):
+        produce(topic, 10, volts=230, amps=16)
+        eventually(lambda: topic.count() == saved)
+        if change:
+            run(topic, "ALTER TABLE {table} " + change)
+    assert topic.node.sql(f"SELECT count(volts), sum(amps) FROM {topic.table}") == [(10, 480)]
+    assert topic.node.sql(f"TABLE {topic.table}_aside") == []
+
+
+@known_issue("reused-name: a message that is read again gives its field to the new column of that name")
+def test_a_message_that_is_read_again_is_no_conflict_once_a_name_is_used_again(topic: ChangingTopic) -> None:
+    run(topic, "ALTER TABLE {table} ADD COLUMN volts int")
+    produce(topic, 10, volts=230)
+    topic.await_commit(10)
+    topic.unsubscribe()
+    topic.broker.offsets.clear()  # As if the reader had failed before its commit.
+    run(topic, "ALTER TABLE {table} DROP COLUMN volts, ADD COLUMN volts int", CREATE % "readers = 1")
+    assert_each_is_saved_once(topic)
+    with where_it_shows():
+        assert topic.node.sql(f"SELECT aside_reason FROM {topic.table}_aside") == []
 
 
 def test_a_restore_after_a_change_saves_no_message_twice(shared_cluster: Cluster, cluster: Cluster,

@@ -1,12 +1,15 @@
 """The generator, the demo and the benchmark, which check their own answers."""
 import csv
 import json
+import signal
+import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from harness.cluster import Port, millrace
+from harness.cluster import PROGRAM, Cluster, Port, eventually, millrace
 
 # 100 s of event time in 4 s.
 SMALL = ["--meters", "20000", "--feeds", "4", "--queries", "60", "--seconds", "4", "--speed", "25",
@@ -39,7 +42,8 @@ def test_gen_writes_the_same_records_in_both_formats() -> None:
 
 
 def test_demo_shows_revisions_and_checks_its_finals(tmp_path: Path) -> None:
-    output = run_with_own_nodes("demo", "--seconds", "6", "--meters", "20000", "--data", tmp_path)
+    output = run_with_own_nodes("demo", "--seconds", "6", "--meters", "20000", "--memory", "512MiB",
+                                "--data", tmp_path)
     assert "provisional #" in output and "they match" in output
     assert "restated  feeder B: 35 kWh" in output and "restated  feeder A: 10 kWh, feeder B: 55 kWh" in output
     assert list(tmp_path.iterdir()) == []
@@ -72,6 +76,24 @@ def test_bench_is_right_when_a_node_is_hurt(tmp_path: Path, fault: str, seconds:
     figures = bench("grid", *SMALL, "--data", tmp_path, f"--{fault}-node-at", 2, "--restart-after", seconds,
                     "--pause-merges-at", 1, "--pause-merges-seconds", 2)
     assert figures["subscriber_resumptions"] > 0
+
+
+def test_a_share_that_crashes_says_where_and_the_other_names_its_feeds(cluster: Cluster,
+                                                                       tmp_path: Path) -> None:
+    arguments = ["bench", "grid", "--meters", "2000", "--feeds", "2", "--queries", "6", "--seconds", "4",
+                 "--speed", "25", "--seed", "1", "--table-options", "feed_timeout = '2 seconds'",
+                 "--cluster", cluster.addresses, "--start-at", str(int(time.time()) + 3), "--share"]
+    log = tmp_path / "share.log"
+    with log.open("w") as output, subprocess.Popen([PROGRAM, *arguments, "0/2"], stderr=output) as first:
+        try:
+            eventually(lambda: "Sending" in log.read_text())
+        finally:
+            first.send_signal(signal.SIGSEGV)
+    assert first.returncode != 0 and "SEGV" in log.read_text() and "grid::Run::" in log.read_text()
+
+    second = millrace(*arguments, "1/2", check=False)
+    assert second.returncode == 1
+    assert 'it closed without the feeds ["head_end_0"' in second.stderr
 
 
 @pytest.mark.slow

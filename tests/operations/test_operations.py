@@ -132,11 +132,15 @@ def test_up_restarts_its_cluster_and_stops_it_on_an_interrupt(tmp_path: Path) ->
     http = f"http://{ports[80]}"
     for statement, answer in [("CREATE TABLE colours (name text PRIMARY KEY)", b"rows"),
                               ("SELECT count(*) FROM colours", b"[[0]]")]:
-        command = [str(PROGRAM), "up", "--data", str(tmp_path), "--base-port", str(ports[0].number)]
+        command = [str(PROGRAM), "up", "--data", str(tmp_path), "--base-port", str(ports[0].number),
+                   "--memory", "256MiB"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
             try:
                 assert up.stdout and "3 nodes is up" in up.stdout.readline()
                 assert answer in fetch(f"{http}/v1/sql", statement).body
+                nodes = Path(f"/proc/{up.pid}/task/{up.pid}/children").read_text().split()
+                assert [f"--memory\0{256 << 20}" in Path(f"/proc/{pid}/cmdline").read_text()
+                        for pid in nodes] == [True] * 3
                 second = subprocess.run(command, capture_output=True, text=True, timeout=60)
                 assert (second.returncode, second.stdout) == (1, "") and "--base-port" in second.stderr
             finally:

@@ -3,6 +3,8 @@
 import json
 from typing import Any
 
+import pytest
+
 from harness.cluster import Cluster, eventually
 from harness.meters import at, next_with, reading, subscribe
 from harness.published import Alarms, Destinations
@@ -32,6 +34,20 @@ def test_the_null_of_json_is_not_that_of_sql(shared_cluster: Cluster, destinatio
     for message in subscribed, eventually(lambda: destinations.receiver.posts)[0].json()["messages"][0]:
         assert sorted(message["rows"], key=lambda row: row["n"]) == [
             {"window_end": at(10), "n": n, **group} for n, group in enumerate(groups, 1)]
+    alarms.node.sql(f"DROP TABLE {alarms.table} CASCADE")
+
+
+@pytest.mark.parametrize("key, text", [("decode('00ff' || meter || '0', 'hex')", "\\x00ff70"),
+                                       ("make_time(meter::int, 0, 0.5)", "07:00:00.5")],
+                         ids=["bytea", "time"])
+def test_a_key_of_this_type_is_its_text(shared_cluster: Cluster, destinations: Destinations, key: str,
+                                        text: str) -> None:
+    alarms = Alarms(shared_cluster[0])
+    publish(alarms, destinations, f"{key} AS id")
+    alarms.close_window(10, {7: 10})
+    assert json.loads(eventually(lambda: destinations.broker.delivered)[0].key)["id"] == text
+    post = eventually(lambda: destinations.receiver.posts)[0]
+    assert post.json()["messages"][0]["rows"][0]["id"] == text
     alarms.node.sql(f"DROP TABLE {alarms.table} CASCADE")
 
 

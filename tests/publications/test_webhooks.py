@@ -150,7 +150,7 @@ def test_wrong_statements_are_refused(shared_cluster: Cluster, receiver: Receive
     for statement, complaint in {
         f"CREATE PUBLICATION p FOR ALL TABLES WITH ({hook})": "one materialized view",
         f"CREATE PUBLICATION p FOR TABLE {view} (meter) WITH ({hook})": "no list of columns",
-        f"CREATE PUBLICATION p FOR TABLE {alarms.table} WITH ({hook})": "not a materialized view",
+        f"CREATE PUBLICATION p FOR TABLE {alarms.table} WITH ({hook})": "only a materialized view",
         f"CREATE PUBLICATION p FOR TABLE keyless WITH ({hook})": "must show every key",
         f"CREATE OR REPLACE MATERIALIZED VIEW total AS {keyless}, meter": "must show every key",
         f"CREATE PUBLICATION taken FOR TABLE {view} WITH ({hook})": "already exists",

@@ -426,6 +426,9 @@ def test_a_final_is_restated_if_a_power_failure_takes_only_its_last_records(
     meters.node.sql(seal)
     with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
         told = next_with(messages, window_end=at(10))
+        # Late records reach a closed window partition by partition, each time as a restatement.
+        while is_late and len(told["rows"]) < METERS:
+            told = next_with(messages, window_end=at(10), status="restated")
         for node in cluster.nodes:
             node.kill()
     assert len(told["rows"]) == METERS

@@ -18,10 +18,7 @@ BATCH_SEEDS = 25
 # and only ends one that waits for good.
 BATCH_CPU_SECONDS_MAX = 600
 BATCH_SECONDS_MAX = 2400
-
-# The seeds that show a known issue, with its id and its failure. Each must fail in just that way. A change
-# that shifts a seed's schedule may take it off this list, but only a fix takes its issue off the README's.
-EXPECTED_FAILURES: dict[int, tuple[str, str]] = {}
+SLOWEST_SHOWN = 5
 
 # A run of this many seeds must reach each of these, or it has stopped testing what it is meant to.
 COVERAGE_SEEDS = 1000
@@ -31,6 +28,7 @@ RARE_PATHS = """
     crashes_writing_incoming/ crashes_writing_log/ crashes_writing_manifest damage_repaired_under_faults
     damage_to_.component damage_to_catalog damage_to_clock damage_to_log/ damage_to_manifest
     disks_wiped_in_turn feeds_died feeds_resending_elsewhere feeds_stalled log_damaged_total
+    lake_files_replaced lake_writes_fenced lakes_vacuumed
     log_entries_damaged_total log_entries_moved_total log_fillings_total log_starts_behind_witness_total
     log_rollbacks_suspected_total log_witnesses_reclaimed_total
     lsm_adoptions_total lsm_damage_found_total lsm_expired_components_total lsm_failed_writes_total
@@ -38,12 +36,13 @@ RARE_PATHS = """
     old_disks_without_reboot query_attempts_failed_total raft_appends_dropped_total raft_handovers_total
     raft_log_truncations_total raft_membership_changes_total raft_rebuilds_total raft_recoveries_total
     raft_small_states_damaged_total raft_snapshots_failed_total raft_snapshots_installed_total
+    row_view_reads_checked
     rpc_detours_total struck_at_acknowledgement struck_at_catch_up struck_at_election struck_at_flush
     struck_at_merge struck_at_retention struck_at_schema_change subscribers_stalled subscriptions_resumed
     window_slices_merged_total window_slices_outdated_total window_cells_read_again_total
     window_stale_rereads_total window_recomputations_total windows_incomplete windows_restated
     writes_torn_on_all_nodes drains drains_undone moves_back_to_former_nodes newcomers_outlived nodes_added
-    nodes_removed returns_to_an_old_machine writes_by_an_old_catalog
+    nodes_removed returns_to_an_old_machine writes_by_an_old_catalog resends_after_a_dropped_column
     deposed_leaders_with_a_forgetful_follower window_saved_reads_total saved_by_a_longer_retention
     losses_accepted records_given_up recoveries_disturbed nodes_rejoined
     bulk_loads_of_history changed_rows_sent tombstones_published removals_logged clears_logged
@@ -56,6 +55,10 @@ RARE_PATHS = """
     records_kept_for_changes window_changes_scanned_total window_groups_read_again_total
     window_pane_copies_total window_patched_reads_total window_pinned_sources_total window_read_steps_total
     window_shard_disagreements_total window_summaries_scanned_total dimension_periods_rejoined_total
+    previous_view_reads_checked window_neighbours_scanned_total
+    shards_doubled sets_suspended_for_processors window_cells_gathered_total window_combiners_bypassed_total
+    window_deliveries_spooled_total window_finals_held_back_total window_page_reads_total
+    window_pane_sets_divided_by_value_total window_pane_sets_suspended_total window_pane_sets_widened_total
 """.split()
 
 
@@ -63,7 +66,7 @@ RARE_PATHS = """
 class Results:
     failures: dict[int, str] = field(default_factory=dict)
     reached: Counter[str] = field(default_factory=Counter)
-    expected: set[int] = field(default_factory=set)
+    cpu_seconds: dict[int, float] = field(default_factory=dict)
 
 
 def run_process(program: Path, seeds: range) -> tuple[str, bool]:
@@ -92,16 +95,14 @@ def run_batch(program: Path, seeds: range) -> Results:
             word, _, rest = line.partition(" ")
             if word == "seed":
                 seed = int(rest)
+            elif word == "took":
+                results.cpu_seconds[seed] = float(rest)
             elif word == "reached":
                 count, _, name = rest.partition(" ")
                 results.reached[name] += int(count)
             else:
                 results.failures[seed] = results.failures.get(seed, "") + line + "\n"
         seeds = range(seeds.stop if complete else seed + 1, seeds.stop)
-    for seed, (_, failure) in EXPECTED_FAILURES.items():
-        if failure in results.failures.get(seed, ""):
-            del results.failures[seed]
-            results.expected.add(seed)
     return results
 
 
@@ -114,7 +115,7 @@ def run_seeds(program: Path, seeds: range, jobs: int, failures_max: int) -> tupl
         for batch, results in zip(batches, pool.map(lambda batch: run_batch(program, batch), batches)):
             total.failures.update(results.failures)
             total.reached.update(results.reached)
-            total.expected.update(results.expected)
+            total.cpu_seconds.update(results.cpu_seconds)
             done += len(batch)
             if sys.stderr.isatty():
                 print(f"\r{done}/{len(seeds)} seeds, {len(total.failures)} failed", end="", file=sys.stderr)
@@ -137,11 +138,6 @@ def main() -> int:
     started = time.monotonic()
     results, done = run_seeds(args.program, range(args.first, args.first + args.seeds), args.jobs,
                               args.failures_max)
-    for seed, (issue, failure) in EXPECTED_FAILURES.items():
-        if seed in results.expected:
-            print(f"seed {seed} shows the known issue {issue}: {failure}")
-        elif args.first <= seed < args.first + done:
-            results.failures.setdefault(seed, f"it no longer shows the known issue {issue}")
     for seed, text in sorted(results.failures.items()):
         print(f"seed {seed}: {text}")
     if args.counters:
@@ -150,8 +146,10 @@ def main() -> int:
     missed = [name for name in RARE_PATHS if done >= COVERAGE_SEEDS and not results.reached[name]]
     if missed:
         print("No seed reached", ", ".join(missed))
-    print(f"{done} seeds in {time.monotonic() - started:.0f} s, {len(results.failures)} failed, "
-          f"and {len(results.expected)} failed as expected")
+    slowest = sorted(results.cpu_seconds.items(), key=lambda item: -item[1])[:SLOWEST_SHOWN]
+    print(f"{sum(results.cpu_seconds.values()):.0f} s of processor time. The slowest seeds took",
+          ", ".join(f"{seconds:.0f} s ({seed})" for seed, seconds in slowest))
+    print(f"{done} seeds in {time.monotonic() - started:.0f} s, {len(results.failures)} failed")
     return 1 if results.failures or missed else 0
 
 

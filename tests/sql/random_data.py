@@ -5,8 +5,10 @@ from datetime import datetime, timedelta
 from random import Random
 
 TYPES = {"int": "integer", "big": "bigint", "num": "numeric(12,3)", "dbl": "double precision",
-         "text": "text", "bool": "boolean", "ts": "timestamptz"}
+         "text": "text", "bool": "boolean", "ts": "timestamptz", "clock": "time", "bytes": "bytea"}
 TEXTS = ["", " ", "a", "A", "ab", "abc", "b", "Z", "é", "ß", "日本", "😀", "a%", "it''s", "10", "a b "]
+CLOCKS = ["00:00:00", "00:00:00.000001", "02:30:00", "03:00:00", "12:00:00", "23:59:59.999999", "24:00:00"]
+BYTES = ["", "00", "0000", "0001", "61", "6100", "5c", "7f", "80", "c3a9", "ff", "00" * 9, "00" * 8 + "ff"]
 ZONES = ["UTC", "Europe/Berlin", "America/New_York", "Asia/Kolkata", "Australia/Lord_Howe"]
 CLOCK_CHANGES = [datetime(2025, 3, 30, 1), datetime(2025, 10, 26, 1), datetime(2025, 3, 9, 7)]
 
@@ -26,13 +28,17 @@ class Table:
 
 TABLES = [
     Table("a", {"id": "int", "ts": "ts", "g": "int", "n": "big", "kw": "num", "v": "dbl", "s": "text",
-                "ok": "bool"}, ("id", "ts"), 150, "WITH (event_time = 'ts', partitions = 5)"),
-    Table("b", {"s": "text", "g": "int", "ts": "ts", "kw": "num", "seen": "ts"}, ("s", "g", "ts"), 40,
-          "PARTITION BY HASH (s) WITH (event_time = 'ts', partitions = 2)"),
-    Table("c", {"g": "int", "s": "text", "n": "big", "v": "dbl", "ok": "bool"}, ("g",), 8),
+                "ok": "bool", "t": "clock", "raw": "bytes"},
+          ("id", "ts"), 150, "WITH (event_time = 'ts', partitions = 5)"),
+    Table("b", {"s": "text", "g": "int", "ts": "ts", "kw": "num", "seen": "ts", "t": "clock"},
+          ("s", "g", "ts"), 40, "PARTITION BY HASH (s) WITH (event_time = 'ts', partitions = 2)"),
+    Table("c", {"g": "int", "s": "text", "n": "big", "v": "dbl", "ok": "bool", "t": "clock", "raw": "bytes"},
+          ("g",), 8),
     # Hashed like a, so that the two can be joined inside their partitions.
     Table("d", {"id": "int", "ts": "ts", "n": "big", "s": "text"}, ("id", "ts"), 40,
           "WITH (event_time = 'ts', partitions = 5)"),
+    Table("e", {"raw": "bytes", "t": "clock", "ts": "ts", "g": "int"}, ("raw", "t", "ts"), 40,
+          "WITH (event_time = 'ts', partitions = 3)"),
 ]
 
 
@@ -49,6 +55,10 @@ def value(rng: Random, kind: str, extremes: float = 0.02) -> str:
         return rng.choice(["NaN", "Infinity", "-Infinity"]) if extreme else str(rng.randint(-20, 20) / 4)
     if kind == "text":
         return rng.choice(TEXTS)
+    if kind == "clock":
+        return rng.choice(CLOCKS)
+    if kind == "bytes":
+        return "\\x" + rng.choice(BYTES)
     if kind == "bool":
         return rng.choice(["true", "false"])
     offset = timedelta(minutes=15 * rng.randint(-12, 12), microseconds=rng.choice([0, 0, -1, 1, 30_500_000]))
@@ -76,5 +86,5 @@ def bulk_insert(rng: Random) -> str:
 
     return f"""INSERT INTO a SELECT m, timestamptz '2025-03-29 22:00+00' + i * interval '7 seconds',
         {slow('int')}, {column('big', 7)} + i % 500, {column('num', 3)} + i / 100, {column('dbl', 5)} + m,
-        {slow('text')}, {slow('bool')} FROM generate_series(8, 15) m, generate_series(1, 3000) i
-        ORDER BY m, i"""
+        {slow('text')}, {slow('bool')}, {slow('clock')}, {slow('bytes')}
+        FROM generate_series(8, 15) m, generate_series(1, 3000) i ORDER BY m, i"""

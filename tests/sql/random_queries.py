@@ -13,7 +13,8 @@ COMPARISONS = ["=", "<>", "<", "<=", ">", ">="]
 FUNCTIONS = {
     "int": ["({int} % 5 + {int} % 7)", "({int} / 2)", "({int} % 3 * ({int} % 4))", "length({text})",
             "({int} % 100 / nullif({int}, 0))", "({bool})::int", "strpos({text}, {text})",
-            "extract(hour FROM {ts})::int", "abs({int} % 9)"],
+            "extract(hour FROM {ts})::int", "abs({int} % 9)", "length({bytes})",
+            "extract(minute FROM {clock})::int", "position({bytes} IN {bytes})"],
     "big": ["({int}::bigint * {int})", "({big} % 1000 - {int})", "({big} / 3)", "({big} % 10)",
             "({num})::bigint", "extract(epoch FROM {ts})::bigint"],
     "num": ["(({num} + {num}) / 2)::numeric(12,3)", "({num} % 100 * ({int} % 9))::numeric(12,3)",
@@ -22,13 +23,20 @@ FUNCTIONS = {
     "dbl": ["({dbl} + {dbl})", "({dbl} * 2)", "(floor({dbl}) + 0)", "abs({dbl})", "({int} % 50)::float8"],
     "text": ["({text} || {text})", "upper({text})", "lower({text})", "substr({text}, 2)", "left({text}, 1)",
              "({int})::text", "({num})::text", "trim({text})", "replace({text}, 'a', 'é')", "({ts})::text",
-             "({ts})::date::text", "concat({text}, {int})"],
+             "({ts})::date::text", "concat({text}, {int})", "({clock} - {clock})::text", "({bytes})::text",
+             "encode({bytes}, 'escape')"],
     "bool": ["({bool} AND {bool})", "({bool} OR {bool})", "(NOT {bool})", "({bool} IS NOT TRUE)",
              "({text} LIKE 'a%')", "({text} NOT ILIKE '_')", "({int} < {num})", "({big} = {int})",
              "({dbl} >= {int})"],
     "ts": ["date_trunc('hour', {ts})", "date_trunc('day', {ts})", "({ts} + interval '1 day')",
            "({ts} - interval '90 minutes')", "({ts} + interval '1 month')",
-           "date_bin('25 minutes', {ts}, timestamptz '2001-01-01 00:00+00')"],
+           "date_bin('25 minutes', {ts}, timestamptz '2001-01-01 00:00+00')",
+           "(({ts})::date + {clock})::timestamptz"],
+    "clock": ["({ts})::time", "({ts} AT TIME ZONE 'Europe/Berlin')::time",
+              "({clock} + interval '90 minutes')", "({clock} - interval '1 day 1 second')",
+              "({clock} - {clock})::time"],
+    "bytes": ["({bytes} || {bytes})", "substring({bytes}, 2)", "substr({bytes}, 1, 1)",
+              "convert_to({text}, 'UTF8')", "decode(encode({bytes}, 'base64'), 'base64')"],
 }
 # Each has the aggregate, and what to wrap it in once it has its FILTER or OVER.
 AGGREGATES = {
@@ -41,7 +49,14 @@ AGGREGATES = {
              ("sum({big})", "(@)::text"), ("avg({dbl})", "(@)::text"), ("variance({num})", "(@)::text")],
     "bool": [("bool_and({bool})", "@"), ("bool_or({bool})", "@")],
     "ts": [("min({ts})", "@"), ("max({ts})", "@")],
+    "clock": [("min({clock})", "@"), ("max({clock})", "@")],
+    "bytes": [("min({bytes})", "@"), ("max({bytes})", "@")],
 }
+# PostgreSQL has these from version 18 on.
+EXTREMES_OF_BYTEA = "".join(
+    f"""CREATE FUNCTION {pick}_of(bytea, bytea) RETURNS bytea STRICT RETURN {pick}($1, $2);
+        CREATE AGGREGATE {name}(bytea) (sfunc = {pick}_of, stype = bytea);"""
+    for name, pick in (("min", "least"), ("max", "greatest")))
 
 Column = tuple[str, str]  # Its SQL and its kind.
 
@@ -146,7 +161,8 @@ class Generator:
         if kind == "big" and self.chance(0.4):
             return rng.choice([f"rank() OVER ({peers})", f"dense_rank() OVER ({peers})",
                                f"(cume_dist() OVER ({peers}) * 1000)::bigint"])
-        units = {"int": "2", "big": "7", "num": "1.5", "ts": "'45 minutes'", "dbl": "0.5"}
+        units = {"int": "2", "big": "7", "num": "1.5", "ts": "'45 minutes'", "dbl": "0.5",
+                 "clock": "'1 day 3 hours'"}
         unit = rng.choice(["ROWS", "GROUPS", "RANGE" if key_kind in units else "GROUPS"])
         offset = units[key_kind] if unit == "RANGE" else str(rng.randint(0, 3))
         edges = ["UNBOUNDED PRECEDING", f"{offset} PRECEDING", "CURRENT ROW", f"{offset} FOLLOWING",

@@ -19,7 +19,7 @@ import random_guards
 from harness.cluster import Cluster
 from harness.postgres import Answer, Connection, ask, running_postgres
 from random_data import TABLES, ZONES, bulk_insert, inserts
-from random_queries import Generator
+from random_queries import EXTREMES_OF_BYTEA, Generator
 
 SEEDS = range(*map(int, os.environ.get("MILLRACE_SQL_SEEDS", "0-3").split("-")))
 QUERIES_PER_SEED = 400
@@ -144,6 +144,7 @@ def test_random_queries_agree(shared_cluster: Cluster, postgres: Connection, see
     with shared_cluster[seed % 3].connect() as millrace:
         compare = Comparison(millrace, postgres)
         postgres.execute("SET statement_timeout = '3s'")
+        postgres.execute(EXTREMES_OF_BYTEA.encode())
         millrace.execute("SET statement_timeout = '60s'")
         for table in TABLES:
             compare.both(f"DROP TABLE IF EXISTS {table.name} CASCADE")
@@ -289,6 +290,45 @@ def test_no_date_is_taken_that_postgres_refuses_or_reads_otherwise(shared_cluste
     assert len(texts) / 4 < taken < len(texts)
 
 
+def test_random_spellings_of_times_and_bytes_agree(shared_cluster: Cluster, postgres: Connection) -> None:
+    rng = Random(SEEDS.start)
+    clocks = ["10:15", "1:2:3", "10:15:30.5", "15:30.5", "24:00", "24:00:01", "23:59:60", "10:60", "12:00",
+              "00:00:00.0000005", "23:59:59.9999999", "T10:15", "T1015", "101530", "1015", "101530.5",
+              "101530-08", "10", "allballs"]
+    others = ["2026-02-02", "2026-02-30", "02/02/2026", "pm", "am", "AD", "Mon", "Feb", "+02", "-03:30", "Z",
+              "Asia/Tokyo", "Japan", "Etc/GMT+2", "UTC+2", "CEST", "MSK", "at", "2"]
+    pieces = ["\\x", "\\", "\\\\", "\\001", "\\377", "\\400", "0", "ff", "A1", "g", " ", "\n", "é",
+              "=", "YQ", "+/"]
+    with shared_cluster[0].connect() as millrace:
+        compare = Comparison(millrace, postgres)
+        for _ in range(500 * len(SEEDS)):
+            parts = [rng.choice(clocks), *rng.sample(others, rng.randint(0, 2))]
+            statement = f"SELECT time '{' '.join(rng.sample(parts, len(parts)))}'"
+            # Of two faults in one text, either may be named.
+            rows = ask(millrace, statement).rows
+            assert rows == ask(postgres, statement).rows, statement
+            compare.tally["times, same rows"] += len(rows)
+            text = "".join(rng.choices(pieces, k=rng.randint(0, 5)))
+            encoding = rng.choice(["hex", "base64", "escape"])
+            statement = rng.choice([f"SELECT bytea '{text}'", f"SELECT decode('{text}', '{encoding}')",
+                                    f"SELECT encode('{'a' * rng.randrange(120)}', '{encoding}')"])
+            compare.check("bytes", statement, statement)
+    assert compare.differences == []
+    outcomes = ["times, same rows", "bytes, same rows", "bytes, same error"]
+    assert min(compare.tally[each] for each in outcomes) > 100
+
+
+def test_the_catalog_describes_time_and_bytea_as_postgres_does(shared_cluster: Cluster,
+                                                               postgres: Connection) -> None:
+    with shared_cluster[0].connect() as millrace:
+        Comparison(millrace, postgres).both("CREATE TABLE described (due time, frame bytea)")
+        for query in ("""SELECT column_name, data_type, udt_name FROM information_schema.columns
+                         WHERE table_name = 'described' ORDER BY 1""",
+                      """SELECT oid, typname, typlen, typcategory, typarray FROM pg_type
+                         WHERE typname IN ('time', 'bytea') ORDER BY 1"""):
+            assert ask(millrace, query).rows == ask(postgres, query).rows != []
+
+
 def test_a_day_whose_midnight_comes_twice_begins_at_the_first(shared_cluster: Cluster) -> None:
     """At 00:01 the clocks of St John's went back to 23:01, so by date_trunc the day is in two pieces."""
     assert shared_cluster[0].sql("""
@@ -302,3 +342,77 @@ def test_a_negated_key_of_grouping_sets_is_computed_from_that_key(shared_cluster
     """As in the standard and in PostgreSQL 18. PostgreSQL 15 takes `NOT a = 1` for `a <> 1`."""
     query = "SELECT a, NOT a = 1 FROM generate_series(1, 2) a GROUP BY GROUPING SETS (a, a = 1) ORDER BY 1, 2"
     assert shared_cluster[0].sql(query) == [(1, None), (2, None), (None, False), (None, True)]
+
+
+NULLS_MATCH = ["{a} IS NOT DISTINCT FROM {b}", "({a} = {b} OR ({a} IS NULL AND {b} IS NULL))",
+               "(({b} IS NULL AND {a} IS NULL) OR {b} = {a})"]
+JOINED_BY = ["SELECT l.id, r.id FROM l JOIN r ON {}", "SELECT l.id, r.id FROM l LEFT JOIN r ON {}",
+             "SELECT l.id, r.id FROM l RIGHT JOIN r ON {}",
+             "SELECT id FROM l WHERE NOT EXISTS (SELECT FROM r WHERE {})",
+             "SELECT id, (SELECT sum(r.id) FROM r WHERE {}) FROM l",
+             "SELECT id, (SELECT r.id FROM r WHERE {} ORDER BY r.id DESC LIMIT 1) FROM l"]
+
+
+def test_joins_on_implied_equalities_agree(shared_cluster: Cluster, postgres: Connection) -> None:
+    """Each column has NULLs, and the value that stands in for NULL in a key."""
+    values = {"i int": "n", "b bigint": "n", "f float8": "n * -1.0::float8", "d numeric(3,1)": "n / 2.0",
+              "u numeric": "round(n, g % 3)", "t text": "n::text", "j jsonb": "n::text::jsonb",
+              "y bytea": "n::text::bytea", "o boolean": "n > 0", "v interval": "n * interval '1 day'",
+              "e date": "date '1970-01-01' + n", "z timestamptz": "date '1970-01-01' + n",
+              "s timestamp": "date '1970-01-01' + n", "h time": "time '00:00' + n * interval '1 hour'",
+              "w uuid": "('8000000000000000000000000000000' || n)::uuid", "m smallint": "n", "a real": "n"}
+    pairs = [(f"l.{name[0]}", f"r.{name[0]}") for name in values] + [
+        ("l.i", "r.b"), ("l.d", "r.i"), ("l.f", "r.u"), ("l.e", "r.z"), ("l.i + 1", "r.t::int"), ("l.i", "1")]
+    conditions = [form.format(a=a, b=b) for a, b in pairs for form in NULLS_MATCH] + [
+        "(l.i, l.o) IS NOT DISTINCT FROM (r.i, r.o)", "l.i IS DISTINCT FROM r.i",
+        "(l.i = r.i OR l.i IS NULL)", "(l.i = r.i OR (l.i IS NULL AND r.id IS NULL))",
+        "(l.i = r.i OR (l.i IS NULL AND r.i IS NULL) OR l.id = 3)", "(l.i = r.i OR l.id = r.id)",
+        "(l.i = r.i OR (l.i IS NULL AND r.i IS NULL AND l.id > r.id))",
+        "((l.i = r.i AND l.id > 9) OR (r.id < 9 AND r.i = l.i))",
+        "((l.i = r.i AND l.id > 9) OR (l.i IS NOT DISTINCT FROM r.i AND r.id < 9))",
+        "CASE WHEN l.i <> 0 THEN 2 / l.i IS NOT DISTINCT FROM r.i END",
+        "l.i <> r.i - r.i AND 2 / l.i IS NOT DISTINCT FROM r.i", "2 / l.i IS NOT DISTINCT FROM r.i"]
+    rng = Random(0)
+    with shared_cluster[0].connect() as millrace:
+        compare = Comparison(millrace, postgres)
+        for table, modulus in (("l", 5), ("r", 4)):
+            compare.both(f"CREATE TABLE {table} (id int PRIMARY KEY, {', '.join(values)})")
+            compare.both(f"INSERT INTO {table} SELECT g, {', '.join(values.values())} FROM (SELECT g, "
+                         f"nullif(g % {modulus}, 3) AS n FROM generate_series(1, 20) g) numbers")
+        for condition in conditions:
+            for statement in (query.format(condition) for query in JOINED_BY):
+                millrace.execute(f"SET work_mem = {rng.choice([0, 1])}".encode())
+                compare.check("ad hoc", statement, statement)
+        compare.both("DROP TABLE l, r")
+    assert compare.differences == []
+    assert compare.tally["ad hoc, same rows"] > 350
+
+
+@pytest.mark.parametrize("condition", [form.format(a="l.k", b="r.k") for form in NULLS_MATCH] +
+                         ["((l.k = r.k AND l.id % 2 = 0) OR (r.k = l.k AND r.id % 2 = 1))"])
+def test_joins_on_implied_equalities_do_not_compare_every_pair(shared_cluster: Cluster,
+                                                               condition: str) -> None:
+    """That would be 90 billion pairs, which take far longer than any test may."""
+    rows = "(SELECT g AS id, nullif(g::bigint, 7) AS k FROM generate_series(1, 300000) g)"
+    matches = 300000 if "NULL" in condition or "DISTINCT" in condition else 299999
+    for query in (f"SELECT count(*) FROM {rows} l JOIN {rows} r ON {condition}",
+                  f"SELECT count(*) FROM {rows} l WHERE EXISTS (SELECT FROM {rows} r WHERE {condition})"):
+        assert shared_cluster[0].sql(query) == [(matches,)]
+
+
+def test_a_text_that_is_sent_again_takes_the_tables_and_types_of_that_moment(shared_cluster: Cluster,
+                                                                             postgres: Connection) -> None:
+    """A session keeps the parse tree of its last unnamed statement."""
+    def answers(connection: Connection) -> list[object]:
+        found: list[object] = []
+        for columns in ("1 AS a", "'x' AS b, 2.5 AS c"):
+            connection.execute(f"CREATE VIEW resent AS SELECT {columns}".encode())
+            for text, value in (("SELECT *, %s", 1), ("SELECT *, %s", 0.5), ("SELECT %s, *", 0.5),
+                                ("SELECT *, %s", 2)):
+                rows = connection.execute(f"{text} FROM resent".encode(), [value], prepare=False)
+                found.append(rows.fetchall())
+            connection.execute("DROP VIEW resent")
+        return found
+
+    with shared_cluster[0].connect() as millrace:
+        assert answers(millrace) == answers(postgres)

@@ -2,7 +2,7 @@
 
 import socket
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -208,3 +208,14 @@ def test_a_vacuum_ends_a_suspended_portal(shared_cluster: Cluster, end: bytes) -
         customers.sql("VACUUM $t")
         client.sendall(execute("p") + SYNC)
         assert next_of(b"DE") == (b"E", b"C72000")
+
+
+def test_a_suspended_portal_counts_the_rows_that_it_keeps(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(3, arguments=("--memory", "128MB"))
+    cluster.form()
+    refill = query("TRUNCATE t; INSERT INTO t SELECT rpad(i::text, 9999, 'x') FROM generate_series(1, 200) i")
+    steps = [query("CREATE TEMP TABLE t (word text)"), query("BEGIN")]
+    for name in map(str, range(30)):
+        steps += [refill, parse("SELECT length(word) FROM t"), bind(name), execute(name, 1) * 2, SYNC]
+    with socket.create_connection(("127.0.0.1", cluster[0].sql_port), timeout=60) as client:
+        assert (b"E", b"C53200") in replies(client, "user\0a", steps)

@@ -70,9 +70,30 @@ def test_each_new_feature_is_refused_until_the_upgrade_is_finalized(make_cluster
     kafka = f"'bootstrap.servers={broker.address}'"
     statements = [
         "CALL confirm_time(now())",
+        "CREATE TEMP TABLE own (n int)",
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+        "CREATE POLICY p ON v USING (true)",
+        "ALTER SYSTEM SET oidc.audience = 'millrace'",
+        "CREATE USER op IN ROLE oidc_login",
+        "GRANT oidc_login TO CURRENT_USER",
+        "CREATE USER ann PASSWORD 'ann' BYPASSRLS",
+        "ALTER ROLE CURRENT_USER SET millrace.max_queries = 1",
+        "SELECT pg_has_role('ann', 'member')",
+        "CREATE TABLE tariffs (starts time)",
+        "ALTER TABLE t ADD COLUMN frame bytea",
+        "SELECT ts::time FROM t",
+        "CREATE VIEW now AS SELECT localtime",
+        "CREATE TABLE made AS SELECT make_time(1, 2, 3)",
+        "SELECT max(convert_to(id::text, 'UTF8')) FROM t",
+        "PREPARE hex AS SELECT encode($1, 'hex') FROM t",
+        "CREATE VIEW costs AS TABLE millrace.query_log",
         "CALL redate_erasures('t', now())",
+        f"CREATE PUBLICATION l FOR TABLE t WITH (connector = 'parquet', location = '{cluster.directory}/l')",
         """CALL erase('d', '{"id": 1}')""",
         "SELECT 1 FROM t JOIN AS_OF(d, t.ts, closed => 'right') d USING (id)",
+        "SELECT 1 FROM t JOIN PREVIOUS(t, t.ts, within => '1 hour') p USING (id)",
+        """CREATE MATERIALIZED VIEW pairs AS SELECT window_end, count(p.ts)
+           FROM TUMBLE(t, ts, '1 hour') t JOIN PREVIOUS(t, t.ts, '1 hour') p USING (id) GROUP BY 1""",
         f"""CREATE SUBSCRIPTION s CONNECTION {kafka} PUBLICATION t
             WITH (table = 't', repeated_hour = 'first')""",
         f"""CREATE PUBLICATION p FOR TABLE v

@@ -29,13 +29,13 @@ def test_a_revision_that_none_can_follow_is_withdrawn_after_an_erasure(
         make_cluster: Callable[..., Cluster]) -> None:
     """The window grows too large to be revised, so its subscriber would keep the erased key.
 
-    That takes both many bytes of distinct text, and over a page of rows in each of its two shards.
+    That takes over a page of rows in each of its two shards, and more distinct text than a node can compare.
     """
     cluster = make_cluster(3, arguments=("--memory", "512MiB"))
     cluster.form()
     meters = Meters(cluster[0], view=False)
     meters.node.sql(f"""CREATE MATERIALIZED VIEW {meters.view} WITH (revise_every = '1 second') AS
-                        SELECT window_end, meter, repeat(max(note), 20) AS note
+                        SELECT window_end, meter, repeat(max(note), 60) AS note
                         FROM TUMBLE({meters.table}, ts, '1 minute') GROUP BY 1, 2""")
     meters.save(reading(1, 3, note="a"), feed="f", progress=at(3))
     with subscribe(meters.node, view=meters.view) as messages:

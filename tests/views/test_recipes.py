@@ -2,12 +2,14 @@
 
 import re
 from collections import Counter
+from collections.abc import Callable
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from zoneinfo import ZoneInfo
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, Node
+from harness.meters import at
 
 PAGE = Path(__file__).parents[2] / "docs/guide/recipes.md"
 MINUTE = timedelta(minutes=1)
@@ -38,21 +40,89 @@ def local_day(time: datetime) -> datetime:
     return time.astimezone(ZoneInfo("Europe/Berlin")).replace(hour=0, minute=0, fold=0)
 
 
-def test_every_recipe_gives_the_right_answer(cluster: Cluster) -> None:
-    blocks = re.findall(r"```sql\n(.*?)```", PAGE.read_text(), re.DOTALL)
-    create_table, *statements = "".join(blocks).split(";\n")[:-1]
-    now = datetime.now(timezone.utc)
-    end = now.replace(minute=now.minute // 5 * 5, second=0, microsecond=0)
-    readings = readings_before(end)
-    with cluster[0].connect() as connection:
-        connection.execute(create_table.encode())
-        with connection.cursor().copy("COPY readings FROM STDIN") as copy:
-            for reading in readings:
-                copy.write_row(reading)
-        connection.execute("CALL seal('readings', %s)", [end])
-        answers = [cursor.fetchall() for statement in statements
-                   if (cursor := connection.execute(statement.encode())).description]
-    load, outages, top, alarm, long_silent, consumption, bill, monthly = answers
+def statements_under(heading: str) -> list[str]:
+    section = re.findall(rf"^#+ {heading}\n(.*?)(?:^#|\Z)", PAGE.read_text(), re.DOTALL | re.MULTILINE)[0]
+    return "".join(re.findall(r"```sql\n(.*?)```", section, re.DOTALL)).split(";\n")[:-1]
+
+
+class Kitchen:
+    """The page's table, whose watermark is at `end`."""
+
+    def __init__(self, node: Node, readings: Callable[[datetime], list[Reading]]) -> None:
+        now = datetime.now(timezone.utc)
+        self.node, self.end = node, now.replace(minute=now.minute // 5 * 5, second=0, microsecond=0)
+        self.readings = readings(self.end)
+        self.follow("A utility's usual jobs")
+        with node.connect() as connection:
+            with connection.cursor().copy("COPY readings FROM STDIN") as copy:
+                for reading in self.readings:
+                    copy.write_row(reading)
+            connection.execute("CALL seal('readings', %s)", [self.end])
+
+    def follow(self, *headings: str) -> list[list[tuple[Any, ...]]]:
+        """Runs those recipes, and gives the answers of their queries."""
+        with self.node.connect() as connection:
+            return [cursor.fetchall() for heading in headings for statement in statements_under(heading)
+                    if (cursor := connection.execute(statement.encode())).description]
+
+
+def test_each_recipe_is_named_here() -> None:
+    headings = re.findall(r"^## (.*)", PAGE.read_text(), re.MULTILINE)
+    tests = "".join(path.read_text() for path in Path(__file__).parent.glob("*.py"))
+    assert [heading for heading in headings if f'"{heading}"' not in tests] == []
+
+
+def test_recipes_for_rows_and_prices(cluster: Cluster) -> None:
+    kitchen = Kitchen(cluster[0], readings_before)
+    end = kitchen.end
+    overloads, latest, costs = kitchen.follow("Every reading that is out of bounds", "The latest reading",
+                                              "Time-of-use prices")
+    assert overloads == [(17, end - ago * MINUTE, 1020) for ago in (1, 2)]
+    assert latest == [(4, end - MINUTE, "outage"), (19, end - 30 * MINUTE, "ok")]
+    days: Counter[datetime] = Counter()
+    for began in (reading.ts - MINUTE for reading in kitchen.readings if reading.meter_id == 1):
+        days[local_day(began)] += 40 if 7 <= began.astimezone(ZoneInfo("Europe/Berlin")).hour <= 21 else 20
+    assert costs == list(days.items())
+
+
+def test_recipes_for_what_is_missing(cluster: Cluster) -> None:
+    gaps = {5: range(31, 41), 6: [*range(22, 24), *range(40, 49)]}   # In minutes before the end.
+    kitchen = Kitchen(cluster[0], lambda end: [
+        Reading(meter, end - ago * MINUTE, 0, 0, 0, ago, 0, "ok")
+        for ago in range(120, 0, -1) for meter in (4, 5, 6) if ago not in gaps.get(meter, [])])
+    end = kitchen.end
+    silence, incomplete, filled = kitchen.follow("Silence that is reported once", "Completeness",
+                                                 "Filling gaps")
+    assert silence == [(5, end - 30 * MINUTE, True), (5, end - 29 * MINUTE, False)]
+
+    assert sorted(incomplete) == [(5, 10), (6, 11)]
+    assert len(filled) == 61
+    for minute, load, is_estimated in filled:
+        ago = (end - minute) // MINUTE
+        known = next(earlier for earlier in range(max(ago, 1), 120) if earlier not in gaps[6])
+        assert (load, is_estimated) == (known, known != ago)
+
+
+def test_the_recipe_for_commands(cluster: Cluster) -> None:
+    *definitions, query = statements_under("Unanswered commands")
+    for statement in definitions:
+        cluster[0].sql(statement)
+    delays = [0.5, 29.9, 30, 30.1, 45, None]
+    for id_ in range(42):
+        delay = delays[id_ % 6]
+        answer = f", ({id_}, '{at(1.5 * id_ + delay)}', 'answered')" if delay else ""
+        cluster[0].sql(f"INSERT INTO commands VALUES ({id_}, '{at(1.5 * id_)}', 'sent'){answer}")
+    cluster[0].sql(f"CALL seal('commands', '{at(200)}')")
+    assert cluster[0].sql(query) == [(id_, datetime.fromisoformat(at(1.5 * id_)))
+                                     for id_ in range(42) if id_ % 6 >= 3]
+
+
+def test_recipes_for_windows(cluster: Cluster) -> None:
+    kitchen = Kitchen(cluster[0], readings_before)
+    end, readings = kitchen.end, kitchen.readings
+    load, outages, top, alarm, long_silent, consumption, bill, monthly = kitchen.follow(
+        "Load per feeder", "Outages per district", "Top transformers", "Silent meters",
+        "Consumption from registers", "Bills at changing prices", "Monthly totals")
 
     assert load == [(end - ago * MINUTE, 60 * (7 + 17)) for ago in range(3)]
     assert outages == [(0, 3)]

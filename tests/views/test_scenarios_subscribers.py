@@ -119,7 +119,7 @@ def test_a_subscriber_keeps_right_rows_or_is_told_when_the_schema_changes(shared
         final = next_with(messages, status="final")
         assert final["rows"][0]["kw"] == 5
 
-        with pytest.raises(psycopg.errors.FeatureNotSupported):
+        with pytest.raises(psycopg.errors.DependentObjectsStillExist, match=meters.view):
             node.sql(f"ALTER TABLE {meters.table} DROP COLUMN kw")
         with pytest.raises(psycopg.errors.DependentObjectsStillExist, match=meters.view):
             node.sql(f"DROP TABLE {meters.table}")

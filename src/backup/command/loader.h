@@ -18,7 +18,7 @@ class NewTable {
       : router(session.rpc, [this](auto) { return def; }), session_(session) {}
 
   // It is marked as being restored.
-  Task<> create(partition::TableDef table, size_t partitions);
+  Task<> create(partition::TableDef table, size_t partitions, catalog::RowSecurity row_security = {});
   // Throws if it has been dropped.
   Task<> refresh();
   // Likewise, but it asks only now and then, for less, and does without an answer.

@@ -14,7 +14,7 @@ partition::TablePtr still_there(partition::TablePtr table, const std::string& na
 
 }  // namespace
 
-Task<> NewTable::create(partition::TableDef table, size_t partitions) {
+Task<> NewTable::create(partition::TableDef table, size_t partitions, catalog::RowSecurity row_security) {
   table.is_restoring = true;
   // One of these tells it from another restore's.
   const auto owner_of = [](const partition::TableDef& def) {
@@ -22,7 +22,9 @@ Task<> NewTable::create(partition::TableDef table, size_t partitions) {
            : def.colocate_with != 0 ? def.colocate_with
                                     : def.options.max_ahead.count();
   };
-  co_await session_.change({catalog::CreateTable{table, static_cast<uint32_t>(partitions)}},
+  co_await session_.change({catalog::CreateTable{.table = table,
+                                                 .partitions = static_cast<uint32_t>(partitions),
+                                                 .row_security = std::move(row_security)}},
                            [&](const catalog::State& state) {
                              const partition::TablePtr made = catalog::find(state.tables, table.name);
                              return made && owner_of(*made) == owner_of(table);

@@ -8,6 +8,7 @@
 #include "backup/command/users.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/room.h"
+#include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
 #include "catalog/model/source_rules.h"
 #include "catalog/model/stacked_views.h"
@@ -54,7 +55,8 @@ class TableRestorer {
     // Its last digits mark the table as this restore's.
     timeless.options.max_ahead =
         kAheadWhileRestoring - Duration(static_cast<uint32_t>(session_.runtime().random()));
-    co_await table_.create(timeless, original_.partitions.size());
+    co_await table_.create(timeless, original_.partitions.size(),
+                           row_security_of(contents_.catalog, original_.id));
     co_await create_colocated();
 
     const uint64_t records = co_await loader_.load_records(original_, table_, {.begin = saved_.cutoff});
@@ -107,7 +109,8 @@ class TableRestorer {
       if (original->colocate_with != original_.id) continue;
       TableDef dimension = *original;
       dimension.colocate_with = id();
-      co_await colocated_.emplace_back(session_).create(std::move(dimension), 0);
+      co_await colocated_.emplace_back(session_).create(std::move(dimension), 0,
+                                                        row_security_of(contents_.catalog, original->id));
       table_.dimensions[original->id] = colocated_.back().def->id;
     }
   }
@@ -145,14 +148,27 @@ class TableRestorer {
     restated_ = history.last();
     co_await partition::restore_changes(router, id(), std::move(history));
 
-    using Kind = feed::Progress::Kind;
-    feed::Request progress = table_.feeds.begin(table_.def, kFeed, {.is_restored = true});
-    co_await progress.finish(
-        {saved_.watermark ? Kind::kStated : Kind::kUnchanged, saved_.watermark.value_or(Timestamp())});
+    co_await state_progress();
     if (saved_.sealing && saved_.watermark) co_await partition::seal(router, id(), *saved_.watermark);
     co_await partition::restore_absences(router, id(), saved_.absences);
     // Views must not answer for windows that retention had cut into, even if it has been lengthened since.
     co_await partition::expire(router, id(), saved_.cutoff);
+  }
+
+  // A large table's new clock takes a second or two to hear enough nodes' wall clocks.
+  Task<> state_progress() {
+    using Kind = feed::Progress::Kind;
+    Runtime& runtime = session_.runtime();
+    for (const Instant deadline = runtime.now() + 10s;; co_await sleep(runtime, 250ms)) {
+      try {
+        feed::Request progress = table_.feeds.begin(table_.def, kFeed, {.is_restored = true});
+        co_await progress.finish(
+            {saved_.watermark ? Kind::kStated : Kind::kUnchanged, saved_.watermark.value_or(Timestamp())});
+        co_return;
+      } catch (const Error& error) {
+        if (!error.is(sqlstate::kUnavailable) || runtime.now() >= deadline) throw;
+      }
+    }
   }
 
   Task<> restore_views() {
@@ -161,11 +177,10 @@ class TableRestorer {
     for (const auto& [name, def] : original.views) {
       if (def->table == original_.id) sources_first.emplace(catalog::views_under(original, *def).size(), def);
     }
-    // By view, or zero for the table: it has all its rows from this time on.
-    std::map<uint32_t, Timestamp> whole_from{{0, saved_.cutoff}};
+    std::map<uint32_t, Timestamp> whole_from;  // By view: it has all its rows from this time on.
     std::list<NewTable> rollups;
     for (const auto& [depth, def] : sources_first) {
-      catalog::CreateView create{*def};
+      catalog::CreateView create{.view = *def, .row_security = row_security_of(original, def->id)};
       catalog::ViewDef& view = create.view;
       view.table = id();
       for (uint32_t& dimension : view.dimensions)
@@ -178,7 +193,8 @@ class TableRestorer {
         const auto made = catalog::find(state.views, view.name);
         return made && made->table == view.table;
       });
-      const Timestamp cutoff = whole_from[def->id] = whole_from.at(def->source);
+      const Timestamp cutoff = whole_from[def->id] =
+          def->source == 0 ? def->whole_from(saved_.cutoff) : whole_from.at(def->source);
       const partition::TablePtr saved_windows = catalog::saved_windows_of(contents_.catalog, def->id);
       if (!saved_windows) continue;
       report_lowering(*def);
@@ -273,11 +289,13 @@ std::map<std::string, uint32_t> ids_in(const catalog::State& state) {
   return ids;
 }
 
-Task<> restore_reference_table(const Session& session, const catalog::ReferenceTable& table) {
-  return session.change({catalog::CreateReferenceTable{table}}, [&table](const catalog::State& state) {
-    const auto made = catalog::find(state.reference_tables, table.name);
-    return made && to_bytes(made->rows).view() == to_bytes(table.rows).view();
-  });
+Task<> restore_reference_table(const Session& session, const catalog::ReferenceTable& table,
+                               const catalog::RowSecurity& row_security) {
+  return session.change({catalog::CreateReferenceTable{.table = table, .row_security = row_security}},
+                        [&table](const catalog::State& state) {
+                          const auto made = catalog::find(state.reference_tables, table.name);
+                          return made && to_bytes(made->rows).view() == to_bytes(table.rows).view();
+                        });
 }
 
 Task<> restore_plain_views(const Session& session, const catalog::State& original) {
@@ -500,6 +518,7 @@ Contents narrowed(Contents contents, const RestoreOptions& options, const Sessio
 Task<> restore_contents(const Session& session, Contents contents, Loader& loader) {
   keep_for_dropped_views(contents, session.report);
   hold_retentions(contents.catalog);
+  co_await fit_policies(session, contents.catalog);
   const catalog::State& original = contents.catalog;
   co_await clear_the_way(session, original);
   co_await restore_schemas(session, original);
@@ -513,14 +532,15 @@ Task<> restore_contents(const Session& session, Contents contents, Loader& loade
   co_await fill_tables(session, tables);
   for (TableRestorer& table : tables) co_await table.open();
   for (const auto& [name, table] : original.reference_tables)
-    co_await restore_reference_table(session, *table);
+    co_await restore_reference_table(session, *table, row_security_of(original, table->id));
   co_await restore_plain_views(session, original);
   co_await restore_sources(session, original);
   for (TableRestorer& table : tables) co_await table.restore_idle_advance();
   const catalog::State present = co_await session.state();
   const std::map<uint32_t, uint32_t> new_ids = new_ids_of(original, present);
   co_await restore_comments(session, original, new_ids);
-  if (!original.users.empty()) co_await restore_users(session, original, new_ids);
+  if (!original.users.empty() || !original.settings.empty())
+    co_await restore_users(session, original, new_ids);
   report_held_retentions(original, present, session.report);
   session.report(fmt::format(
       "Restored {} tables and {} views",

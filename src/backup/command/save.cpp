@@ -106,8 +106,8 @@ class TableSaver {
           rollup != nullptr ? catalog::find(catalog_.tables, rollup->saved_in) : nullptr;
       if (!saved_in || !window::lacks_loss(rollup->saved, marks_)) continue;
       partition::Router router(router_.rpc(), [saved_in](auto) { return saved_in; });
-      const TimeRange lost =
-          co_await window::find_lost_windows(router, window::window_of(view->plan), *rollup, saved_.cutoff);
+      const TimeRange lost = co_await window::find_lost_windows(router, window::window_of(view->plan),
+                                                                *rollup, view->whole_from(saved_.cutoff));
       if (!window::is_empty(lost)) saved_.lost[saved_in->id] = lost;
     }
   }

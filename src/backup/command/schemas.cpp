@@ -35,6 +35,8 @@ void keep_schemas_in_use(const State& all, State& kept) {
       if (const auto schema = catalog::schema_of(all, key)) kept.schemas[schema->name] = schema;
       if (const auto found = all.comments.find(def->id); found != all.comments.end())
         kept.comments.insert(*found);
+      if (const auto found = all.row_security.find(def->id); found != all.row_security.end())
+        kept.row_security.insert(*found);
     }
   };
   keep(kept.tables);

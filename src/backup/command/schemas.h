@@ -5,7 +5,7 @@
 
 namespace millrace::backup {
 
-// Gives `kept`, which has some of the relations of `all`, their schemas and comments.
+// Gives `kept`, which has some of the relations of `all`, their schemas, comments and row policies.
 void keep_schemas_in_use(const catalog::State& all, catalog::State& kept);
 
 // Creates those that the cluster lacks. Their owners and grants come with the users.

@@ -1,7 +1,11 @@
 #include "backup/command/users.h"
 
+#include <fmt/ranges.h>
+
 #include "catalog/model/roles.h"
+#include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
+#include "catalog/model/single_sign_on.h"
 
 namespace millrace::backup {
 namespace {
@@ -26,6 +30,62 @@ void leave(User& user, const User& role, const State& original) {
   user.options = catalog::options_of_user(original, user.name);
 }
 
+bool has_same_settings(const State& original, const State& present) {
+  return catalog::with_defaults(original.settings) == catalog::with_defaults(present.settings);
+}
+
+bool leaves(const State& original, const State& present, const std::string& user, const std::string& role) {
+  if (present.users.contains(user)) return false;
+  // Under another provider, the user's name may be somebody else's.
+  const bool is_same_provider = has_same_settings(original, present);
+  if (role == catalog::kOidcRole && !present.settings.empty()) return !is_same_provider;
+  if (!present.settings.empty() && !is_same_provider && catalog::may_sign_on(present, role)) return true;
+  return has_namesake(present, *original.users.at(role));
+}
+
+// The roles that the user gives up by leaving their own.
+std::set<std::string> roles_left(const State& original, const State& present, const User& user) {
+  std::set<std::string> left;
+  for (const std::string& role : user.member_of) {
+    if (!leaves(original, present, user.name, role)) continue;
+    for (const User* above : catalog::roles_of(original, role)) left.insert(above->name);
+  }
+  return left;
+}
+
+// pg_has_role goes by names, so it could answer otherwise for a user who has left a role, and show them more.
+// They get a policy that hides every row, until an administrator has looked at their roles.
+void hold_back(const Session& session, const State& original, uint32_t relation,
+               const std::set<std::string>& leavers, catalog::RowSecurity& security) {
+  catalog::Policy nothing{.name = "roles_changed_by_restore",
+                          .is_restrictive = true,
+                          .is_only_for_select = true,
+                          .condition = {.texts = {"false"}}};
+  for (const auto& [name, policy] : catalog::row_security_of(original, relation).policies) {
+    if (!policy->condition.asks_for_roles) continue;
+    nothing.condition.zone = policy->condition.zone;
+    nothing.condition.date_style = policy->condition.date_style;
+    for (const std::string& user : std::views::keys(original.users)) {
+      if (!catalog::is_for(original, *policy, user)) continue;
+      for (const User* role : catalog::roles_of(original, user)) {
+        if (leavers.contains(role->name)) nothing.roles.insert(role->name);
+      }
+    }
+  }
+  if (nothing.roles.empty()) return;
+  while (security.policies.contains(nothing.name)) nothing.name += '_';
+  session.report(fmt::format(
+      "The policies of {} use pg_has_role, and these users have lost a role: {}. They and their members see "
+      "none of its rows until you give them the right roles and drop its policy {}",
+      original.name_of(relation).value_or(""), fmt::join(nothing.roles, ", "), nothing.name));
+  catalog::put(security.policies, std::move(nothing));
+}
+
+bool has_limit(const User& user) {
+  return std::ranges::any_of(std::views::keys(user.options.settings),
+                             [](const std::string& name) { return name.starts_with(catalog::kLimitPrefix); });
+}
+
 bool some_need_public_create(State state) {
   if (!std::exchange(state.all_create_views, false)) return false;
   return !std::ranges::all_of(std::views::keys(state.users), [&](const std::string& user) {
@@ -44,6 +104,37 @@ Task<> add(const Session& session, catalog::AddUsers users, bool requires_login)
 
 }  // namespace
 
+Task<> fit_policies(const Session& session, State& original) {
+  const State present = co_await session.state();
+  const auto is_limited = [](const auto& named) { return has_limit(*named.second); };
+  if (present.layout < 8 && (!original.row_security.empty() || !original.settings.empty() ||
+                             std::ranges::any_of(original.users, is_limited))) {
+    throw Error(
+        sqlstate::kUnsupported,
+        "a backup with row policies, limits or single sign-on cannot be restored until `millrace upgrade "
+        "--finalize`");
+  }
+  std::map<std::string, std::set<std::string>> leavers;  // By role.
+  std::set<std::string> all_leavers;
+  for (const auto& [name, user] : original.users) {
+    for (const std::string& role : roles_left(original, present, *user)) {
+      leavers[role].insert(name);
+      all_leavers.insert(name);
+    }
+  }
+  for (auto& [relation, stored] : original.row_security) {
+    catalog::RowSecurity security = *stored;
+    if (original.name_of(relation)) hold_back(session, original, relation, all_leavers, security);
+    for (const auto& [name, old] : stored->policies) {
+      catalog::Policy policy = *old;
+      for (const std::string& role : old->roles)
+        policy.roles.insert(leavers[role].begin(), leavers[role].end());
+      catalog::put(security.policies, std::move(policy));
+    }
+    stored = std::make_shared<const catalog::RowSecurity>(std::move(security));
+  }
+}
+
 Task<> restore_users(const Session& session, const State& original, std::map<uint32_t, uint32_t> new_ids) {
   const State present = co_await session.state();
   catalog::AddUsers added{.all_create_views = original.all_create_views || some_need_public_create(present)};
@@ -52,12 +143,22 @@ Task<> restore_users(const Session& session, const State& original, std::map<uin
         "Everybody may still create views, since this cluster's users rely on that. The backup's cluster had "
         "run: REVOKE CREATE ON SCHEMA public FROM PUBLIC");
   }
+  // The backup's provider must not come to vouch for this cluster's own users.
+  const auto is_own_member = [&](const auto& named) {
+    const std::string& name = named.first;
+    return catalog::may_sign_on(present, name) &&
+           (!catalog::may_sign_on(original, name) || has_namesake(present, *original.users.at(name)));
+  };
+  if (present.settings.empty() && std::ranges::none_of(present.users, is_own_member))
+    added.settings = original.settings;
+  if (added.settings != original.settings && !has_same_settings(original, present))
+    session.report("This cluster keeps its own settings for single sign-on, which differ from the backup's");
   // The catalog adds only those whose names are free. Of the others it notes which views they owned.
   for (const auto& [name, user] : original.users) {
     User& restored = added.users.emplace_back(*user);
     restored.drop_inherited();
     for (const std::string& role : user->member_of) {
-      if (present.users.contains(name) || !has_namesake(present, *original.users.at(role))) continue;
+      if (!leaves(original, present, name, role)) continue;
       leave(restored, *original.users.at(role), original);
       session.report(fmt::format(
           "User {} does not join this cluster's own role {}, and has the rights of the backup's directly",

@@ -111,6 +111,7 @@ Task<Bucket> CredentialsCommand::renew(Bucket bucket, bool were_refused) {
       (were_refused && bucket.access_key == current_->access_key &&
        bucket.session_token == current_->session_token)) {
     current_ = parse_credentials(co_await stores_.run(
+        kCredentialsCommand,
         [command = command_](std::stop_token stop) { return output_of(command, kPatience, stop); }));
     // A program that caches them gives the same ones again, so it is asked ever sooner, but not at every
     // call.

@@ -75,6 +75,11 @@ Bucket parse_bucket(std::string_view path, const Environment& environment) {
 
 }  // namespace
 
+std::string process_environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
 Location parse_location(const std::string& text, const Environment& environment) {
   if (text.starts_with(kS3Scheme))
     return parse_bucket(std::string_view(text).substr(kS3Scheme.size()), environment);

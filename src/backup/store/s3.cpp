@@ -16,9 +16,14 @@ namespace {
 
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kRetryDelayMax = 4s;
-constexpr Duration kPatience = 30s;  // From the first failure of a request.
 constexpr int kTemporaryRedirect = 307;
+constexpr int kNotFound = 404;
+constexpr int kPreconditionFailed = 412;
+constexpr int kEmptyRange = 416;
 constexpr int kRedirectsMax = 5;
+// Of an upload. S3 takes 10,000 parts, each of at least 5 MiB but the last.
+constexpr size_t kPartBytes = size_t{8} << 20;
+constexpr size_t kPartsMax = 10'000;
 
 bool may_pass(const Result<HttpResponse>& response) {
   if (!response) return response.error().is(sqlstate::kUnavailable);
@@ -48,6 +53,13 @@ HttpRequest with_credentials(HttpRequest request, const Bucket& bucket) {
   if (!bucket.session_token.empty())
     request.headers.push_back("x-amz-security-token: " + bucket.session_token);
   return request;
+}
+
+std::string tag_in(const HttpResponse& response) {
+  const auto found = response.headers.find("etag");
+  if (found == response.headers.end() || found->second.empty())
+    throw Error(sqlstate::kStoreFailed, "the bucket has answered without an ETag");
+  return found->second;
 }
 
 std::string md5(std::string_view text) {
@@ -90,7 +102,7 @@ Result<HttpResponse> send_and_follow(HttpRequest request, const std::stop_token&
   }
 }
 
-class S3Store final : public ObjectStore {
+class S3Store final : public FencedStore {
  public:
   S3Store(SystemStores& stores, Bucket bucket) : stores_(stores), bucket_(std::move(bucket)) {}
 
@@ -131,11 +143,21 @@ class S3Store final : public ObjectStore {
     const std::vector<S3Version> versions = co_await versions_under(key);
     for (const bool markers : {false, true}) {
       for (const auto& [object, id, is_delete_marker] : std::views::reverse(versions)) {
-        if (object.key != key || is_delete_marker != markers) continue;
-        co_await send(
-            {.method = "DELETE", .url = fmt::format("{}?versionId={}", url_of(key), percent_encoded(id))});
+        if (object.key == key && is_delete_marker == markers) co_await remove_version(key, id);
       }
     }
+  }
+
+  // The answer to a HEAD would not say whether it is the key or the bucket that is missing.
+  Task<std::unique_ptr<Replacement>> replace(std::string key) override {
+    HttpRequest request{.url = url_of(key), .headers = {"Range: bytes=0-0"}};
+    Result<HttpResponse> response = co_await send_patiently(request, {});
+    if (response && response->status == kEmptyRange) {
+      request.headers.clear();
+      response = co_await send_patiently(request, {});
+    }
+    std::string tag = body_of(request, response) ? tag_in(*response) : "";
+    co_return std::make_unique<Upload>(*this, std::move(key), std::move(tag));
   }
 
   Task<Location> renewed(Location location, std::string failure) override {
@@ -144,6 +166,101 @@ class S3Store final : public ObjectStore {
 
  private:
   using Check = std::function<void(std::string_view body)>;
+
+  // It takes effect only if the object still has the ETag that it had at first. A large one goes in parts.
+  class Upload final : public Replacement {
+   public:
+    Upload(S3Store& store, std::string key, std::string tag)
+        : store_(store), key_(std::move(key)), url_(store.url_of(key_)), tag_(std::move(tag)) {}
+
+    bool has_predecessor() const override { return !tag_.empty(); }
+
+    // Some stores want all parts but the last to have one size.
+    Task<> append(Bytes bytes) override {
+      for (std::string_view left = bytes.view(); !left.empty();) {
+        if (part_.size() == kPartBytes) co_await send_part();
+        const std::string_view some = left.substr(0, kPartBytes - part_.size());
+        part_.append(some);
+        left.remove_prefix(some.size());
+      }
+    }
+
+    Task<> commit() override {
+      HttpRequest request{
+          .method = "PUT", .url = url_, .headers = {tag_.empty() ? "If-None-Match: *" : "If-Match: " + tag_}};
+      Check check;
+      if (part_tags_.empty()) {
+        request.body = part_.share();
+      } else {
+        co_await send_part();
+        request.method = "POST";
+        request.url = fmt::format("{}?uploadId={}", url_, percent_encoded(id_));
+        request.body = Bytes::copy_of(s3_completion(part_tags_));
+        check = check_s3_completed;
+      }
+      const Result<HttpResponse> response = co_await store_.send_patiently(request, check);
+      // What stands in its way may also be an earlier try of its own, whose answer was lost.
+      if (response &&
+          (response->status == kPreconditionFailed ||
+           (response->status == kNotFound && parse_s3_error(response->body.view()).code != "NoSuchBucket")))
+        throw replaced_by_another(key_);
+      store_.body_of(request, response);
+      if (const auto version = response->headers.find("x-amz-version-id"); version != response->headers.end())
+        co_await store_.remove_versions_before(key_, version->second);
+    }
+
+   private:
+    Task<> send_part() {
+      if (id_.empty()) co_await begin_parts();
+      if (part_tags_.size() == kPartsMax)
+        throw Error(sqlstate::kStoreFailed, "{} would have over {} GB", key_,
+                    kPartsMax * kPartBytes / 1'000'000'000);
+      const HttpRequest request{.method = "PUT",
+                                .url = fmt::format("{}?partNumber={}&uploadId={}", url_,
+                                                   part_tags_.size() + 1, percent_encoded(id_)),
+                                .body = std::exchange(part_, {}).share()};
+      const Result<HttpResponse> response = co_await store_.send_patiently(request, {});
+      store_.body_of(request, response);
+      part_tags_.push_back(tag_in(*response));
+    }
+
+    // The bucket keeps the parts of writers that were killed, so their uploads are ended first.
+    Task<> begin_parts() {
+      const std::string key = store_.bucket_.prefix + key_;
+      const std::vector<S3Upload> earlier = co_await store_.read_page(
+          fmt::format("prefix={}&uploads=", percent_encoded(key)), parse_s3_uploads);
+      for (const S3Upload& upload : earlier) {
+        if (upload.key == key)
+          co_await store_.send(
+              {.method = "DELETE", .url = fmt::format("{}?uploadId={}", url_, percent_encoded(upload.id))});
+      }
+      co_await store_.send({.method = "POST", .url = url_ + "?uploads=", .body = Bytes()},
+                           [this](std::string_view xml) { id_ = parse_s3_upload_id(xml); });
+    }
+
+    S3Store& store_;
+    std::string key_;
+    std::string url_;
+    std::string tag_;  // Empty if there was no object.
+    std::string id_;
+    std::vector<std::string> part_tags_;
+    Buffer part_;
+  };
+
+  Task<> remove_version(std::string key, std::string id) {
+    co_await send(
+        {.method = "DELETE", .url = fmt::format("{}?versionId={}", url_of(key), percent_encoded(id))});
+  }
+
+  // If that version is gone itself, a later writer is removing the others.
+  Task<> remove_versions_before(std::string key, std::string id) {
+    bool is_older = false;
+    for (const S3Version& version : co_await versions_under(key)) {
+      if (version.object.key != key) continue;
+      if (is_older) co_await remove_version(key, version.id);
+      is_older |= version.id == id;
+    }
+  }
 
   Task<std::vector<S3Version>> versions_under(std::string prefix) {
     prefix = bucket_.prefix + prefix;
@@ -186,16 +303,20 @@ class S3Store final : public ObjectStore {
   // Returns the response's body, or nothing if there is no such key. If `check` throws at a body, that
   // counts as a failure which may pass.
   Task<std::optional<Bytes>> send(HttpRequest request, Check check = {}) {
-    const Result<HttpResponse> response = co_await send_patiently(request, std::move(check));
+    co_return body_of(request, co_await send_patiently(request, std::move(check)));
+  }
+
+  std::optional<Bytes> body_of(const HttpRequest& request, const Result<HttpResponse>& response) {
     if (response && response->status / 100 == 2) {
       keeps_versions_ |=
           response->headers.contains("x-amz-version-id") || response->headers.contains("x-amz-delete-marker");
-      co_return response->body;
+      return response->body;
     }
     std::string why = response ? fmt::format("status {}", response->status) : response.error().message();
     if (const S3Error error = parse_s3_error(response ? response->body.view() : ""); !error.code.empty()) {
-      if ((error.code == "NoSuchKey" || error.code == "NoSuchVersion") && !request.body)
-        co_return std::nullopt;
+      const bool is_missing =
+          error.code == "NoSuchKey" || error.code == "NoSuchVersion" || error.code == "NoSuchUpload";
+      if (is_missing && !request.body) return std::nullopt;
       why = fmt::format("{} ({})", error.code, error.message);
     }
     const bool keeps_version = response && !may_pass(response) && request.url.contains("?versionId=");
@@ -214,15 +335,16 @@ class S3Store final : public ObjectStore {
     for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kRetryDelayMax)) {
       const Bucket used = co_await renew(bucket_, false);
       auto [response] =
-          co_await stores_.run([request = with_credentials(request, used)](std::stop_token stop) {
-            return std::tuple(send_and_follow(with_payload_hash(request), stop));
-          });
+          co_await stores_.run(bucket_.url + "/" + bucket_.prefix,
+                               [request = with_credentials(request, used)](std::stop_token stop) {
+                                 return std::tuple(send_and_follow(with_payload_hash(request), stop));
+                               });
       try {
         if (check && response && response->status / 100 == 2) check(response->body.view());
       } catch (const Error& error) {
         response = fail(sqlstate::kUnavailable, "{}", error.message());
       }
-      if (!deadline) deadline = runtime.now() + kPatience;
+      if (!deadline) deadline = runtime.now() + stores_.limits().patience;
       const bool has_others = refuses_credentials(response) && co_await renew(used, true) != used;
       if (!(has_others || may_pass(response)) || runtime.now() > *deadline) co_return response;
       ++runtime.metrics()["backup_retries_total"];
@@ -239,7 +361,7 @@ class S3Store final : public ObjectStore {
 
 }  // namespace
 
-std::unique_ptr<ObjectStore> SystemStores::open_store(const Bucket& bucket) {
+std::unique_ptr<FencedStore> SystemStores::open_store(const Bucket& bucket) {
   return std::make_unique<S3Store>(*this, bucket);
 }
 

@@ -4,6 +4,7 @@
 #include <absl/time/time.h>
 
 #include <pugixml.hpp>
+#include <sstream>
 
 namespace millrace::backup {
 
@@ -58,6 +59,44 @@ S3VersionPage parse_s3_versions(std::string_view xml) {
     check(!page.versions.back().id.empty());
   }
   return page;
+}
+
+std::vector<S3Upload> parse_s3_uploads(std::string_view xml) {
+  pugi::xml_document document;
+  check(document.load_buffer(xml.data(), xml.size()));
+  std::vector<S3Upload> uploads;
+  for (const pugi::xml_node listed : document.child("ListMultipartUploadsResult").children("Upload")) {
+    uploads.push_back({listed.child_value("Key"), listed.child_value("UploadId")});
+    check(!uploads.back().id.empty());
+  }
+  return uploads;
+}
+
+std::string parse_s3_upload_id(std::string_view xml) {
+  pugi::xml_document document;
+  document.load_buffer(xml.data(), xml.size());
+  std::string id = document.child("InitiateMultipartUploadResult").child_value("UploadId");
+  if (id.empty()) throw Error(sqlstate::kStoreFailed, "the endpoint has begun no upload");
+  return id;
+}
+
+void check_s3_completed(std::string_view xml) {
+  pugi::xml_document document;
+  if (!document.load_buffer(xml.data(), xml.size()) || !document.child("CompleteMultipartUploadResult"))
+    throw Error(sqlstate::kStoreFailed, "the upload was not completed ({})", parse_s3_error(xml).code);
+}
+
+std::string s3_completion(std::span<const std::string> tags) {
+  pugi::xml_document document;
+  pugi::xml_node upload = document.append_child("CompleteMultipartUpload");
+  for (size_t number = 1; number <= tags.size(); ++number) {
+    pugi::xml_node part = upload.append_child("Part");
+    part.append_child("PartNumber").text() = number;
+    part.append_child("ETag").text() = tags[number - 1].c_str();
+  }
+  std::ostringstream xml;
+  document.save(xml, "", pugi::format_raw);
+  return xml.str();
 }
 
 S3Error parse_s3_error(std::string_view xml) {

@@ -29,6 +29,21 @@ struct S3VersionPage {
 // Of ListObjectVersions. It throws as parse_s3_page() does.
 S3VersionPage parse_s3_versions(std::string_view xml);
 
+// An upload in parts that has not ended.
+struct S3Upload {
+  std::string key;
+  std::string id;
+};
+
+// These three throw as parse_s3_page() does. They are of the first page of ListMultipartUploads, of
+// CreateMultipartUpload, and of CompleteMultipartUpload, which can fail after it has sent status 200.
+std::vector<S3Upload> parse_s3_uploads(std::string_view xml);
+std::string parse_s3_upload_id(std::string_view xml);
+void check_s3_completed(std::string_view xml);
+
+// The request of CompleteMultipartUpload, for parts with these ETags.
+std::string s3_completion(std::span<const std::string> tags);
+
 // Both are empty if it is not one of S3's errors.
 struct S3Error {
   std::string code;

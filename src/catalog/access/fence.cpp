@@ -5,6 +5,7 @@
 
 #include "catalog/access/tombstones.h"
 #include "catalog/model/colocation.h"
+#include "catalog/model/policy_changes.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/schemas.h"
 #include "catalog/model/shards.h"
@@ -52,7 +53,9 @@ std::set<uint32_t> rights_to_fence(const State& before, const Change& change, co
     if (std::ranges::count(std::views::values(alter->memberships), false) > 0)
       relations.insert(kEveryRelation);
   }
+  if (!steps_of_kind<AlterSystem>(change).empty()) relations.insert(kEveryRelation);
   relations.merge(usage_taken(before, after));
+  relations.merge(rows_taken(before, change, after));
   for (const AlterSchema* alter : steps_of_kind<AlterSchema>(change)) {
     if ((alter->revoked_from_all & SchemaDef::kUsage) != 0) relations.insert(alter->id);
   }
@@ -84,8 +87,7 @@ Error unfinished(const TableDef& table, std::span<const PartitionId> partitions)
 
 // A statement that is repeated changes no option, yet may have to wait as its first try did.
 bool may_be_repeated(const TableDef& before, const TableDef& after) {
-  return before.version != after.version && before.options == after.options &&
-         before.schema.size() == after.schema.size();
+  return before.version != after.version && before.options == after.options && before.schema == after.schema;
 }
 
 Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition::TablePtr table) {
@@ -209,9 +211,9 @@ void raise_epochs(const State& before, const Change& change, uint32_t layout, St
   for (auto& [name, table] : after.tables) {
     const partition::TablePtr old = earlier_version(before, *table);
     if (!old) continue;
-    const bool reads_alike =
-        (old->name == name || table->rollup) && old->schema.size() == table->schema.size() &&
-        old->options.open_column == table->options.open_column && old->options.zone == table->options.zone;
+    const bool reads_alike = (old->name == name || table->rollup) && old->schema == table->schema &&
+                             old->options.open_column == table->options.open_column &&
+                             old->options.zone == table->options.zone;
     const bool judges_alike = old->options.retention == table->options.retention &&
                               old->options.retention_in_doubt == table->options.retention_in_doubt &&
                               old->options.max_ahead == table->options.max_ahead &&
@@ -266,7 +268,23 @@ bool may_take_a_right(const State& before, const State& after) {
     const auto user = find(after.users, named.first);
     return !user || !logs_in_alike(*named.second, *user);
   };
-  if (!usage_taken(before, after).empty()) return true;
+  // Row policies and limits go by these.
+  const auto is_bound_anew = [&](const auto& named) {
+    const User& old = *named.second;
+    const auto user = find(after.users, named.first);
+    if (!user || user == named.second) return false;
+    const auto is_limit = [](const auto& setting) { return setting.first.starts_with(kLimitPrefix); };
+    const auto owns_anew = [&](const auto& right) {
+      return user->owns(right.first) && !old.owns(right.first) && find(before.plain_views, right.first);
+    };
+    return old.member_of != user->member_of || old.bypasses_row_security != user->bypasses_row_security ||
+           std::ranges::any_of(user->rights, owns_anew) ||
+           !std::ranges::equal(old.options.settings | std::views::filter(is_limit),
+                               user->options.settings | std::views::filter(is_limit));
+  };
+  if (!usage_taken(before, after).empty() || before.row_security != after.row_security ||
+      before.settings != after.settings || std::ranges::any_of(before.users, is_bound_anew))
+    return true;
   return (before.users != after.users || before.schemas != after.schemas) &&
          (!rights_taken(before, after).empty() || std::ranges::any_of(before.users, loses_login) ||
           std::ranges::any_of(after.tables, is_fenced_anew));

@@ -11,8 +11,8 @@
 namespace millrace::catalog {
 
 // The state after a change from the catalog's log. A table's epoch rises if writes to it could mean something
-// else than before, if a user loses a right on it or on one of its views, or if one of those is replaced,
-// renamed or dropped, or a colocated dimension is dropped.
+// else than before, if a user loses a right on it or on one of its views or may see other rows of them, or if
+// one of those is replaced, renamed or dropped, or a colocated dimension is dropped.
 Result<State> replayed(const State& before, Bytes logged_change);
 
 // Also true if the change only repeats a REVOKE, whose first try may not have been seen through.

@@ -1,5 +1,7 @@
 #include "catalog/access/gate.h"
 
+#include "catalog/model/row_security.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -38,6 +40,8 @@ Result<std::string> Gate::admit(const Credentials& credentials, std::optional<Pe
   if (state->allows(credentials.user, permission->right, permission->relation)) return credentials.user;
   // Any login may know the names of these.
   const uint32_t id = permission->relation;
+  if (is_restricted(*state, credentials.user, id) && state->allows(credentials.user, Right::kRead, id))
+    return std::unexpected(denial(*state, credentials.user, permission->right, id, *state->name_of(id)));
   const bool is_named = find(state->tables, id) || find(state->views, id);
   return fail(sqlstate::kNotAllowed, "permission denied for user \"{}\"{}", credentials.user,
               is_named ? fmt::format(" on \"{}\"", state->name_of(id).value_or("")) : "");

@@ -1,6 +1,8 @@
 #include "catalog/access/login.h"
 
+#include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
+#include "catalog/model/single_sign_on.h"
 
 namespace millrace::catalog {
 namespace {
@@ -20,6 +22,19 @@ void check_sees_as_much(const State& state, const State& bound, const std::strin
   }
 }
 
+void check_sign_on(const Login& login, const User& user, const State& state, Timestamp now) {
+  if (now >= login.sign_on->expiry)
+    throw Error(sqlstate::kWrongPassword, "the token has expired; log in with a new one");
+  if (login.sign_on->settings != state.settings)
+    throw Error(sqlstate::kWrongPassword, "the settings of single sign-on have changed; log in again");
+  // A node may never see a lock that is soon lifted.
+  if (login.first_revocations != user.revocations)
+    throw Error(sqlstate::kWrongPassword, "the logins of user \"{}\" have been revoked; log in again",
+                user.name);
+  if (!may_sign_on(state, user.name))
+    throw Error(sqlstate::kWrongPassword, "user \"{}\" is no member of {}", user.name, kOidcRole);
+}
+
 }  // namespace
 
 void Login::check(const State& state, Timestamp now) const {
@@ -34,6 +49,7 @@ void Login::check(const State& state, Timestamp now) const {
   if (!first_key.empty() && first_key != found->verifier.stored_key &&
       first_revocations != found->revocations)
     throw Error(sqlstate::kRefusedClient, "the logins of user \"{}\" have been revoked; log in again", user);
+  if (sign_on) check_sign_on(*this, *found, state, now);
   if (token.empty()) return;
   const auto issued = found->tokens.find(token);
   if (issued == found->tokens.end() || now >= issued->second)
@@ -71,10 +87,23 @@ class ReadRights::Judge {
 
  private:
   bool allows(uint32_t id) const { return state_.allows(user_, Right::kRead, id); }
+  // For what the query reads by a definition that is gone, and so by policies that nothing compares.
+  bool allows_all(uint32_t id) const { return catalog::may_read_all(state_, user_, id); }
 
   bool allows_namesake(const auto& defs, const std::string& name) const {
     const auto namesake = find(defs, name);
-    return namesake && allows(namesake->id);
+    return namesake && allows_all(namesake->id);
+  }
+
+  // Whether the query applies the user's present policies to a source of `view`, which is gone or not yet
+  // committed. One that the user wrote reads by their policies, as those were when the query was bound.
+  bool applies_policies(const PlainView& view, uint32_t source) const {
+    const Restrictions present = restrictions_of(state_, user_, {&source, 1});
+    if (present.each.empty()) return true;
+    const Restrictions& applied = reads_.restrictions;
+    const bool is_own = is_draft_id(view.id) || std::ranges::count(view.authors, user_, &Author::user) > 0;
+    return is_own && std::ranges::includes(applied.each, present.each) &&
+           (present.roles.empty() || present.roles == applied.roles);
   }
 
   bool is_unchanged(uint32_t id) const {
@@ -99,19 +128,23 @@ class ReadRights::Judge {
     const auto unchanged = std::bind_front(&Judge::is_unchanged, this);
     if (unchanged(id) && std::ranges::all_of(state_.relations_under(id), unchanged)) return allows(id);
     if (const auto view = reads_.plain_views.find(id); view != reads_.plain_views.end()) {
-      return std::ranges::all_of(view->second->sources,
-                                 [&](const PlainView::Source& source) { return may_go_on(source.id); });
+      const auto suffices = [&](const PlainView::Source& source) {
+        return may_go_on(source.id) && applies_policies(*view->second, source.id);
+      };
+      return std::ranges::all_of(view->second->sources, suffices);
     }
     if (const auto view = reads_.views.find(id); view != reads_.views.end()) {
       if (reads_.follows) return allows_namesake(state_.views, view->second->name);
-      return allows(view->second->table) &&
-             std::ranges::all_of(view->second->dimensions, std::bind_front(&Judge::allows, this));
+      return allows_all(view->second->table) &&
+             std::ranges::all_of(view->second->dimensions, std::bind_front(&Judge::allows_all, this));
     }
     // A table that is gone, or not yet committed, has no rows but those that the query was bound with.
     if (!reads_.follows) return true;
     const auto table = reads_.reference_tables.find(id);
-    return table != reads_.reference_tables.end() &&
-           (allows(kEveryRelation) || allows_namesake(state_.reference_tables, table->second));
+    if (table == reads_.reference_tables.end()) return false;
+    return state_.reference_tables.contains(table->second)
+               ? allows_namesake(state_.reference_tables, table->second)
+               : allows(kEveryRelation);
   }
 
   const State& state_;
@@ -128,6 +161,29 @@ ReadRights::ReadRights(Runtime& runtime, Service& catalog, Login login, Reads re
 ReadRights::ReadRights(Runtime& runtime, Service& catalog, Login login, Relations views)
     : ReadRights(runtime, catalog, std::move(login), Reads(*catalog.state(), std::move(views), true)) {}
 
+bool ReadRights::may_read_all(uint32_t relation) const {
+  return catalog::may_read_all(*catalog_.state(), login_.user, relation);
+}
+
+bool ReadRights::is_restricted(uint32_t relation) const {
+  return catalog::is_restricted(*catalog_.state(), login_.user, relation);
+}
+
+// Also if the user may now see more, since a subscriber would otherwise miss those rows without a word.
+void ReadRights::check_restrictions(const State& state) const {
+  const Restrictions present = restrictions_of(state, login_.user, ids_);
+  if (present == reads_.restrictions || present == reads_.committed_restrictions) return;
+  const auto is_cause = [&](const auto& named) {
+    const auto is_of_it = [&](const Restriction& one) { return one.relation == named.first; };
+    return !std::ranges::equal(present.each | std::views::filter(is_of_it),
+                               reads_.restrictions.each | std::views::filter(is_of_it));
+  };
+  const auto cause = std::ranges::find_if(reads_.named, is_cause);
+  throw Error(sqlstate::kNotAllowed,
+              "permission denied: start again, since your row policies have changed for \"{}\"",
+              (cause != reads_.named.end() ? cause : reads_.named.begin())->second);
+}
+
 void ReadRights::rely_on_all(std::shared_ptr<const State> bound) {
   if (bound->users.contains(login_.user)) relied_on_ = std::move(bound);
 }
@@ -143,6 +199,7 @@ Task<> ReadRights::check() {
   if (relied_on_) check_sees_as_much(*state, *relied_on_, login_.user);
   Judge judge(*state, login_.user, reads_);
   for (const auto& [id, name] : reads_.named) judge.check(id, name);
+  check_restrictions(*state);
   checked_version_ = state->version;
 }
 

@@ -15,6 +15,13 @@ struct Login {
   std::string first_key;
   uint64_t first_revocations = 0;
 
+  // What a token of the identity provider gives. It lasts only while the settings that accepted it do.
+  struct SignOn {
+    Timestamp expiry;
+    SystemSettings settings;
+  };
+  std::optional<SignOn> sign_on;
+
   static Login of_session(const User& user) {
     return {.user = user.name,
             .incarnation = user.incarnation,
@@ -25,6 +32,15 @@ struct Login {
     return {user.name, user.incarnation, user.verifier.stored_key};
   }
 
+  static Login of_sign_on(const User& user, SignOn sign_on) {
+    return {.user = user.name,
+            .incarnation = user.incarnation,
+            .first_revocations = user.revocations,
+            .sign_on = std::move(sign_on)};
+  }
+
+  // Of either kind.
+  bool is_by_token() const { return !token.empty() || sign_on; }
   // Throws if it has ended.
   void check(const State& state, Timestamp now) const;
 };
@@ -47,24 +63,33 @@ class ReadRights {
     std::map<uint32_t, std::shared_ptr<const ViewDef>> views;  // Among them, and under them.
     std::map<uint32_t, std::shared_ptr<const PlainView>> plain_views;
     Relations reference_tables;
+    // The row policies that it applies. It may go on only while they are the user's, so one that applies none
+    // fails for a restricted user.
+    Restrictions restrictions;
+    // In a transaction that has changed the catalog: the user's by what was committed. These do as well.
+    std::optional<Restrictions> committed_restrictions;
   };
 
   ReadRights(Runtime& runtime, Service& catalog, Login login, Reads reads);
   // For a subscription to these views.
   ReadRights(Runtime& runtime, Service& catalog, Login login, Relations views);
 
+  // For one whose filters apply row policies. Call it before check().
+  void rely_on(Restrictions applied) { reads_.restrictions = std::move(applied); }
+
   // For a query of a system table, whose rows go by all the rights that the user has in `bound`.
   void rely_on_all(std::shared_ptr<const State> bound);
 
   // Throws unless the user may still read it all.
   Task<> check();
-  // Of any relation, by this node's copy of the catalog. Call it after check().
-  bool may_read(uint32_t relation) const {
-    return catalog_.state()->allows(login_.user, Right::kRead, relation);
-  }
+  // Every row of any relation, by this node's copy of the catalog. Call it after check().
+  bool may_read_all(uint32_t relation) const;
+  bool is_restricted(uint32_t relation) const;
 
  private:
   class Judge;
+
+  void check_restrictions(const State& state) const;
 
   Runtime& runtime_;
   Service& catalog_;

@@ -1,5 +1,7 @@
 #include "catalog/access/visible.h"
 
+#include "expr/new_types.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -33,6 +35,7 @@ State visible_to(const std::string& user, const State& state) {
   shown.reference_tables.clear();
   shown.tombstones.clear();
   shown.comments.clear();
+  shown.row_security.clear();
   if (user.empty()) return shown;
   shown.authority_salt.clear();
   if (!state.allows(user, Right::kAdmin)) shown.publications.clear();
@@ -44,6 +47,19 @@ State visible_to(const std::string& user, const State& state) {
       view = std::make_shared<const PlainView>(PlainView{view->id, name});
   }
   return shown;
+}
+
+void disguise_new_types(State& state) {
+  for (auto& [name, table] : state.tables) {
+    if (table->rollup || std::ranges::none_of(table->schema, expr::is_new_type, &Field::type)) continue;
+    partition::TableDef shown = *table;
+    for (uint32_t column = 0; column < shown.schema.size(); ++column) {
+      if (!expr::is_new_type(shown.schema[column].type)) continue;
+      shown.schema[column].type = {TypeId::kText};
+      shown.rules.erase(column);
+    }
+    table = std::make_shared<const partition::TableDef>(std::move(shown));
+  }
 }
 
 State for_backup(State state) {

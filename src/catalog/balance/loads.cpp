@@ -10,9 +10,13 @@ namespace millrace::catalog {
 namespace {
 
 constexpr double kBusy = 0.6;
+constexpr double kFull = 0.85;
 constexpr double kCalm = 0.3;
+constexpr double kNearlyBusy = (kBusy + kCalm) / 2;
 // A move must leave its target no busier than this part of what its source was.
+// Once a set has spread, its nodes differ by chance too, and a move stalls writes for longer.
 constexpr double kGainMin = 0.85;
+constexpr double kLaterGainMin = 0.7;
 constexpr double kHeirShare = 0.75;  // Of its load, that counts in choosing between it and the third replica.
 constexpr double kFollowerWork = 0.15;  // Of a leader's.
 // A node that leads less is busy for other reasons.
@@ -20,12 +24,25 @@ constexpr double kWorkMin = 500e3;
 // Two followers take over what a node leads within 2 s, if it is no more than this.
 constexpr double kGatheredWorkMax = 20e6;
 // After a group has moved: until its nodes' reports show that, until it may move again, and until it may
-// return.
+// return if load has moved leaders among its nodes twice.
 constexpr Duration kSettlingTime = 3 * Load::kMemory;
 constexpr Duration kStayMin = 1min;
 constexpr Duration kReturnDelay = 10min;
 // Longer than a burst of scanning, or of a neighbour on the same host.
 constexpr Duration kBusyTimeMin = 20s;
+// Longer than the writes that waited for a failover take. What a node has inherited then stays with it, and
+// every final waits for the slices that it falls behind with.
+constexpr Duration kHeirFullTimeMin = 6s;
+
+// The least of the reports that cover the last `span`, or zero if they cover less.
+double least_busy(const std::deque<std::pair<Instant, double>>& reports, Duration span, Instant now) {
+  double least = INFINITY;
+  for (const auto& [at, busy] : std::views::reverse(reports)) {
+    least = std::min(least, busy);
+    if (now - at >= span) return least;
+  }
+  return 0;
+}
 
 }  // namespace
 
@@ -40,7 +57,8 @@ bool Forecast::allows(consensus::GroupId id, const Address& to) {
   const auto found = groups_.find(id);
   if (found == groups_.end()) return true;
   Group& group = found->second;
-  if (!group.may_return || !nodes_[to].busy_per_work || nodes_[to].busy_with(group.moving_work) > kCalm)
+  if (!group.may_return || !nodes_[to].busy_per_work || nodes_[to].busy_at_worst > kBusy ||
+      nodes_[to].busy_with(group.moving_work) > kCalm)
     return false;
   if (nodes_[to].work + group.moving_work >
       std::max(kGatheredWorkMax / 2, nodes_[group.replicas.front()].work))
@@ -49,12 +67,14 @@ bool Forecast::allows(consensus::GroupId id, const Address& to) {
   return true;
 }
 
-std::optional<consensus::GroupId> Forecast::shed_one(const Address& from, bool with_merger) {
+std::optional<consensus::GroupId> Forecast::shed_one(const Address& from) {
   std::optional<std::pair<consensus::GroupId, Address>> best;
   double best_outcome = nodes_[from].busy_with(0);
-  const double target_max = kGainMin * best_outcome;
+  const double target_max =
+      (nodes_[from].leads_for_its_set || nodes_[from].only_leads_too_much ? kGainMin : kLaterGainMin) *
+      best_outcome;
   for (const auto& [id, group] : groups_) {
-    if (!group.may_leave || group.replicas.front() != from || group.has_merger != with_merger) continue;
+    if (!group.may_leave || group.replicas.front() != from) continue;
     const auto busy_after = [&](const Address& to) {
       return to != from && nodes_[to].busy_per_work ? nodes_[to].busy_with(group.moving_work) : INFINITY;
     };
@@ -76,15 +96,61 @@ std::optional<consensus::GroupId> Forecast::shed_one(const Address& from, bool w
   return best->first;
 }
 
+// No forecast knows a merger's work, so it goes only to a node that is half as busy.
+std::optional<consensus::GroupId> Forecast::shed_merger(const Address& from) {
+  for (auto& [id, shard] : shards_) {
+    if (!shard.may_leave || shard.replicas.front() != from) continue;
+    const auto busy_if_free = [&](const Address& to) {
+      const bool merges = std::ranges::any_of(shards_, [&](const auto& other) {
+        return other.first.table == id.table && other.second.replicas.front() == to;
+      });
+      return merges || !nodes_[to].busy_per_work ? INFINITY : nodes_[to].busy_with(0);
+    };
+    const Address to = std::ranges::min(shard.replicas, {}, busy_if_free);
+    if (busy_if_free(to) > nodes_[from].busy_with(0) / 2) continue;
+    move(shard, to);
+    return id;
+  }
+  return std::nullopt;
+}
+
+// Every write needs every partition, so each round of moves holds up the whole table. When one of its sets
+// spreads, so do those that would soon follow, and each in one step.
+void Forecast::spread_sets_together(const State& state) {
+  std::set<partition::TableId> spreading;
+  for (const auto& [id, group] : groups_) {
+    const Node& leader = nodes_[group.replicas.front()];
+    if (leader.needs_relief && leader.leads_for_its_set) spreading.insert(id.table);
+  }
+  for (const auto& [id, group] : groups_) {
+    Node& leader = nodes_[group.replicas.front()];
+    if (!leader.busy_per_work || !find(state.tables, id.table)->gathers_leaders) continue;
+    leader.needs_relief |=
+        spreading.contains(id.table) && leader.leads_for_its_set && leader.busy_with(0) > kNearlyBusy;
+    if (!leader.needs_relief) continue;
+    // A follower is mostly busy with fixed costs, which say nothing of what leading would cost it.
+    for (const Address& address : group.replicas) {
+      Node& node = nodes_[address];
+      const double busy = node.busy_with(0);
+      if (!node.is_mere_follower || !node.busy_per_work || busy > kBusy) continue;
+      node.is_mere_follower = false;
+      node.busy_per_work = leader.busy_per_work;
+      node.busy_besides = std::max(busy - kCalm, 0.0);
+    }
+  }
+}
+
 // It goes on to well under the limit, since a node that is full has been holding writes back.
 std::vector<Relocate> Forecast::relieve() {
   std::map<partition::TableId, Placements> moves;
   for (const auto& [address, node] : nodes_) {
-    if (!node.needs_relief || node.work < kWorkMin) continue;
-    while (node.busy_with(0) > kCalm) {
-      std::optional<consensus::GroupId> id = shed_one(address, false);
-      // A merger takes along work that no forecast knows of.
-      if (!id && node.busy_with(0) > kBusy) id = shed_one(address, true);
+    if (!node.needs_relief) continue;
+    if (node.led == 0 && node.busy_at_best > kFull) {
+      if (const auto id = shed_merger(address)) moves[id->table][id->index] = shards_.at(*id).replicas;
+    }
+    if (node.work < kWorkMin) continue;
+    while (node.leads_for_its_set || node.busy_with(0) > kCalm) {
+      const std::optional<consensus::GroupId> id = shed_one(address);
       if (!id) break;
       moves[id->table][id->index] = groups_.at(*id).replicas;
     }
@@ -104,16 +170,31 @@ void Loads::hear(const Address& node, Load load, Instant now) {
   reports_[node] = {now, std::move(load)};
 }
 
-void Loads::note_move(const Relocate& move, Instant now) {
-  std::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second >= kReturnDelay; });
-  for (const auto& [partition, replicas] : move.placements) moved_at_[{move.table, partition}] = now;
+void Loads::note_move(const Relocate& move, Why why, Instant now) {
+  std::erase_if(last_moves_, [&](const auto& last) { return now - last.second.at >= kReturnDelay; });
+  std::erase_if(held_until_, [&](const auto& held) { return now - held.second >= kReturnDelay; });
+  std::set<Address> nodes;
+  for (const auto& [partition, replicas] : move.placements) {
+    LastMove& last = last_moves_[{move.table, partition}];
+    last = {now, why, why == Why::kLoad && last.why == Why::kLoad};
+    if (why == Why::kLoad) nodes.insert(replicas.begin(), replicas.end());
+  }
+  for (const Address& node : nodes) {
+    const Duration stay = held_until_.contains(node) ? kReturnDelay : kStayMin;
+    held_until_[node] = now + stay;
+  }
 }
 
 Forecast Loads::forecast(const State& state, Instant now) const {
   const auto is_fresh = [&](Instant heard_at) { return now - heard_at <= 3 * heartbeat_interval(state); };
+  const auto last_move = [&](consensus::GroupId id) {
+    return last_moves_.contains(id) ? last_moves_.at(id) : LastMove{now - kReturnDelay};
+  };
   Forecast forecast;
+  std::set<partition::TablePtr> busy_tables;
   std::set<Address> unsettled;
-  std::set<Address> moved;  // Those of a group that has not been left alone for long.
+  std::set<Address> moved;  // Those of a group that load has moved lately.
+  std::set<Address> heirs;  // They lead a group in another's stead.
   for (const auto& [leader, report] : reports_) {
     if (now - report.first >= kReturnDelay) continue;
     for (const auto& [id, bytes_per_second] : report.second.led) {
@@ -129,18 +210,32 @@ Forecast Loads::forecast(const State& state, Instant now) const {
         node.work = node.led + kFollowerWork * node.followed;
       }
 
-      const Duration stayed = moved_at_.contains(id) ? now - moved_at_.at(id) : kReturnDelay;
+      busy_tables.insert(table);
+      const LastMove last = last_move(id);
+      const Duration stayed = now - last.at;
       if (stayed < kSettlingTime) unsettled.insert(group.replicas.begin(), group.replicas.end());
-      if (stayed < kReturnDelay) moved.insert(group.replicas.begin(), group.replicas.end());
+      if (last.why == Why::kLoad && stayed < kReturnDelay)
+        moved.insert(group.replicas.begin(), group.replicas.end());
+      if (leader != group.replicas.front()) heirs.insert(leader);
       const auto history = table->relocations.find(id.index);
       if (leader != group.replicas.front() ||
           (history != table->relocations.end() && !history->second.leaving.empty()))
         continue;
       group.moving_work = (1 - kFollowerWork) * work;
-      group.has_merger =
-          std::ranges::count(table->shards, std::optional(id.index), &partition::ShardDef::home) > 0;
-      group.may_leave = stayed >= kStayMin;
-      group.may_return = stayed >= kReturnDelay;
+      // The first move was a guess: a follower's load does not show how slow it is.
+      group.may_leave = stayed >= (last.is_repeated         ? kStayMin
+                                   : last.why == Why::kLoad ? kBusyTimeMin
+                                                            : kSettlingTime);
+      group.may_return =
+          stayed >= kStayMin && (!held_until_.contains(leader) || now >= held_until_.at(leader));
+    }
+  }
+  for (const partition::TablePtr& table : busy_tables) {
+    for (uint32_t index = 0; index < table->shards.size(); ++index) {
+      const consensus::GroupId id{table->id, partition::shard_group(index)};
+      if (!table->shards[index].home) continue;
+      forecast.shards_[id] = {.replicas = table->shards[index].replicas,
+                              .may_leave = now - last_move(id).at >= kReturnDelay};
     }
   }
   for (auto& [address, node] : forecast.nodes_) {
@@ -154,27 +249,33 @@ Forecast Loads::forecast(const State& state, Instant now) const {
     const double latest = busy_lately.back();
     const bool leads_for_its_set = node.led > 2 * node.followed && !moved.contains(address);
     const bool leads_too_much = node.led > std::max(kGatheredWorkMax, 2 * node.followed);
-    const bool stays_busy =
-        now - lately.front().first >= kBusyTimeMin && std::ranges::min(busy_lately) > kBusy;
+    const bool stays_busy = least_busy(lately, kBusyTimeMin, now) > kBusy;
+    const bool is_full_heir = heirs.contains(address) && least_busy(lately, kHeirFullTimeMin, now) > kFull;
     const double mean = std::accumulate(busy_lately.begin(), busy_lately.end(), 0.0) / std::ssize(lately);
-    const double busy = leads_for_its_set ? latest : mean;
+    const double busy = leads_for_its_set || is_full_heir ? latest : mean;
+    node.leads_for_its_set = leads_for_its_set;
+    node.is_mere_follower = node.led == 0 && !moved.contains(address);
+    node.busy_at_best = std::ranges::min(busy_lately);
+    node.busy_at_worst = std::ranges::max(busy_lately);
     node.only_leads_too_much = leads_too_much && busy <= kBusy;
-    node.needs_relief = leads_too_much || stays_busy || (leads_for_its_set && latest > kBusy);
+    node.needs_relief = leads_too_much || stays_busy || is_full_heir || (leads_for_its_set && latest > kBusy);
     node.busy_per_work = std::max(busy, leads_too_much ? 1.1 * kBusy : 0) / node.work;
   }
-  // A calm follower of a gathered table is mostly busy with fixed costs, which say nothing of what leading
-  // would cost it. Taken for that, they would leave the set half spread, and more moves to be made later.
-  for (const auto& [id, group] : forecast.groups_) {
-    const Forecast::Node& leader = forecast.nodes_[group.replicas.front()];
-    if (!leader.needs_relief || !leader.busy_per_work || !find(state.tables, id.table)->gathers_leaders)
-      continue;
-    for (const Address& address : group.replicas) {
-      Forecast::Node& node = forecast.nodes_[address];
-      if (node.busy_per_work && node.led == 0 && !moved.contains(address) && node.busy_with(0) <= kCalm)
-        node.busy_per_work = leader.busy_per_work;
-    }
-  }
+  forecast.spread_sets_together(state);
   return forecast;
+}
+
+void keep_mergers_in_place(const partition::TableDef& table, Placements& moves) {
+  for (uint32_t index = 0; index < table.shards.size(); ++index) {
+    const partition::ShardDef& shard = table.shards[index];
+    const auto shares_its_merger = [&](const partition::ShardDef& other) {
+      return &other != &shard && other.replicas.front() == shard.replicas.front();
+    };
+    if (shard.home && moves.contains(*shard.home) &&
+        std::ranges::is_permutation(moves.at(*shard.home), shard.replicas) &&
+        std::ranges::none_of(table.shards, shares_its_merger))
+      moves.try_emplace(partition::shard_group(index), shard.replicas);
+  }
 }
 
 }  // namespace millrace::catalog

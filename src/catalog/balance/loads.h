@@ -3,8 +3,12 @@
 // A leader costs several times what a follower does, and moving it copies nothing. So a node that is busy, be
 // it because it leads much, is slow or shares its machine, hands groups to followers that would be less so.
 // A move holds up the table's writes while the new leader reads its log, so only a node that leads for its
-// whole set does that at once. Any other must have been busy throughout a while.
-// They return to where placement.h wants them only if that node would then be half as busy.
+// whole set does that at once. Any other must have been busy throughout a while, which is shorter if a
+// failover has filled it. They return to where placement.h wants them only if that node would then be half as
+// busy.
+//
+// A new merger lags for many seconds, and all finals wait for it. So partitions leave a merger, and the
+// merger itself moves only if its node stays full when it leads none.
 #pragma once
 
 #include <deque>
@@ -30,10 +34,17 @@ class Forecast {
     double led = 0;   // And just those, and those that it follows.
     double followed = 0;
     std::optional<double> busy_per_work;  // Empty if it is not to be given more.
+    double busy_besides = 0;              // With other things than that work.
+    double busy_at_best = 0;              // Lately.
+    double busy_at_worst = 0;             // Lately.
+    bool leads_for_its_set = false;
+    bool is_mere_follower = false;  // It leads nothing, and has not handed anything over lately.
     bool needs_relief = false;
     bool only_leads_too_much = false;  // It counts as busy for the sake of a failover alone.
 
-    double busy_with(double more_work) const { return busy_per_work.value_or(0) * (work + more_work); }
+    double busy_with(double more_work) const {
+      return busy_besides + busy_per_work.value_or(0) * (work + more_work);
+    }
   };
 
   struct Group {
@@ -41,27 +52,42 @@ class Forecast {
     double moving_work = 0;
     bool may_leave = false;
     bool may_return = false;
-    bool has_merger = false;  // That goes where its leader goes.
   };
 
   void move(Group& group, const Address& to);
-  std::optional<consensus::GroupId> shed_one(const Address& from, bool with_merger);
+  std::optional<consensus::GroupId> shed_one(const Address& from);
+  std::optional<consensus::GroupId> shed_merger(const Address& from);
+  void spread_sets_together(const State& state);
 
   std::map<Address, Node> nodes_;
   std::map<consensus::GroupId, Group> groups_;  // Those that take many writes.
+  std::map<consensus::GroupId, Group> shards_;  // Those of their tables' shards that live with a partition.
 };
 
 // What the nodes have lately reported.
 class Loads {
  public:
   void hear(const Address& node, Load load, Instant now);
-  void note_move(const Relocate& move, Instant now);
+  enum class Why : uint8_t { kLoad, kPlacement };
+  void note_move(const Relocate& move, Why why, Instant now);
   Forecast forecast(const State& state, Instant now) const;
 
  private:
+  struct LastMove {
+    Instant at;
+    Why why = Why::kPlacement;
+    bool is_repeated = false;  // Load had also caused the one before.
+  };
+
   std::map<Address, std::pair<Instant, Load>> reports_;
   std::map<Address, std::deque<std::pair<Instant, double>>> lately_busy_;  // Oldest first.
-  std::map<consensus::GroupId, Instant> moved_at_;
+  std::map<consensus::GroupId, LastMove> last_moves_;
+  std::map<Address, Instant>
+      held_until_;  // When leadership may return, for the nodes that load has moved it among.
 };
+
+// A shard goes wherever its home partition goes, unless the move names it. This names the shards whose
+// mergers can stay: those whose homes only change leaders, and whose nodes merge no other shard.
+void keep_mergers_in_place(const partition::TableDef& table, Placements& moves);
 
 }  // namespace millrace::catalog

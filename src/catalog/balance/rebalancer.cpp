@@ -67,7 +67,8 @@ void Rebalancer::hear_load(const Address& node, Load load) {
 }
 
 void Rebalancer::hear_sizes(const GroupBytes& bytes) {
-  for (const auto& [group, size] : bytes) bytes_[group] = size;
+  for (const auto& [group, size] : bytes)
+    growth_[group] = size - std::min(size, std::exchange(bytes_[group], size));
 }
 
 void Rebalancer::hear_floors_due(const std::vector<consensus::GroupId>& groups) {
@@ -111,22 +112,30 @@ Task<> Rebalancer::run() {
     co_await sleep(rpc_.runtime(), kBusyRound + 1ms * std::ssize(catalog_.state()->nodes));
     if (!busy) co_await heard_of_full_node_.wait_for(kIdleRound - kBusyRound);
     co_await judge_nodes();
-    co_await start_moves(loads_.forecast(*catalog_.state(), rpc_.runtime().now()).relieve());
+    co_await start_moves(loads_.forecast(*catalog_.state(), rpc_.runtime().now()).relieve(),
+                         Loads::Why::kLoad);
     const auto state = catalog_.state();
     if (state->version == settled_at_ && floors_due_.empty() && rpc_.runtime().now() < weigh_at) continue;
     weigh_at = rpc_.runtime().now() + kWeighEvery;
-    std::erase_if(bytes_, [&](const auto& known) { return !find(state->tables, known.first.table); });
+    const auto is_dropped = [&](const auto& known) { return !find(state->tables, known.first.table); };
+    std::erase_if(bytes_, is_dropped);
+    std::erase_if(growth_, is_dropped);
 
     auto moving = moving_groups(*state);
     for (const auto [id, partition] : std::exchange(floors_due_, {})) {
       const partition::TablePtr table = find(state->tables, id);
+      // The node that told of it may have a newer catalog, with more shards. It will tell again.
+      if (table && partition::is_shard_group(partition) &&
+          partition::shard_index(partition) >= table->shards.size())
+        continue;
       if (table || id == kKeepers)
         moving[id][partition] = table ? table->replicas(partition) : state->keepers;
     }
     stalled_.clear();
     for (const auto& [table, groups] : moving) co_await finish_moves(table, state->version, groups);
     const bool knows_loads = rpc_.runtime().now() - started_at_ >= 2 * heartbeat_interval(*state);
-    busy = co_await start_moves(next_moves(*catalog_.state(), knows_loads)) || !moving.empty();
+    busy = co_await start_moves(next_moves(*catalog_.state(), knows_loads), Loads::Why::kPlacement) ||
+           !moving.empty();
     busy = busy || co_await add_shards();
     settled_at_ = busy || !knows_loads ? 0 : state->version;
   }
@@ -141,8 +150,9 @@ Task<bool> Rebalancer::add_shards() {
   });
   bool any_lacked = false;
   for (const auto& [name, table] : state->tables) {
+    if (!state->views.has_any_of(table->id)) continue;
     const auto count =
-        static_cast<uint32_t>(state->views.has_any_of(table->id) ? usual_shard_count(*table) : 0);
+        static_cast<uint32_t>(table->shards.empty() ? usual_shard_count(*table) : least_shard_count(*table));
     if (count <= table->shards.size()) continue;
     any_lacked = true;
     if (knows_nodes) std::ignore = co_await catalog_.change(AddShards{table->id, count});
@@ -228,16 +238,18 @@ std::vector<Relocate> Rebalancer::next_moves(const State& state, bool may_move_l
   }
   std::erase_if(plans, [](const Relocate& relocate) { return relocate.placements.empty(); });
   if (plans.empty() && is_still && knows_all_sizes(state))
-    plans = even_out_bytes(state, bytes_, slack_bytes_);
+    plans = even_out_bytes(state, bytes_, growth_, slack_bytes_);
   return plans;
 }
 
 // Returns whether there was anything to start.
-Task<bool> Rebalancer::start_moves(std::vector<Relocate> plans) {
+Task<bool> Rebalancer::start_moves(std::vector<Relocate> plans, Loads::Why why) {
   for (auto& [table, moves] : plans) {
     // The clock lives with the first partition, so that it needs no majority that the table does not.
     if (table != kKeepers && moves.contains(0)) moves[partition::kClock] = moves[0];
-    loads_.note_move({table, moves}, rpc_.runtime().now());
+    loads_.note_move({table, moves}, why, rpc_.runtime().now());
+    if (const partition::TablePtr def = find(catalog_.state()->tables, table))
+      keep_mergers_in_place(*def, moves);
     std::ignore = co_await catalog_.change(Relocate{table, moves});
   }
   co_return !plans.empty();

@@ -32,7 +32,7 @@ class Rebalancer {
   Task<std::optional<CheckMembers::Reply>> floor_after_move(consensus::GroupId group, uint64_t version,
                                                             partition::Replicas replicas);
   std::vector<Relocate> next_moves(const State& state, bool may_move_leaders = true) const;
-  Task<bool> start_moves(std::vector<Relocate> plans);
+  Task<bool> start_moves(std::vector<Relocate> plans, Loads::Why why);
   bool knows_all_sizes(const State& state) const;
   Duration silence(const Address& node) const;
   bool is_overdue(const NodeDef& node, const State& state) const;
@@ -44,6 +44,7 @@ class Rebalancer {
   Instant started_at_;
   std::map<Address, Instant> heard_at_;
   GroupBytes bytes_;
+  GroupBytes growth_;  // Between each group's last two reports.
   Loads loads_;
   std::set<consensus::GroupId> floors_due_;
   // Moves that copy nothing for now, for lack of a leader or of room. They must not hold up those that could.

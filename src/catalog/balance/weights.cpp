@@ -16,6 +16,7 @@ struct Holding {
 struct Burden {
   const Address* node = nullptr;
   uint64_t bytes = 0;
+  uint64_t growth = 0;
   std::vector<Holding> holdings;
 
   ptrdiff_t count_of(const partition::TableDef* table) const {
@@ -24,13 +25,16 @@ struct Burden {
 };
 
 // Of the active nodes, by zone.
-std::map<std::string, std::vector<Burden>> weigh(const State& state, const GroupBytes& bytes) {
+std::map<std::string, std::vector<Burden>> weigh(const State& state, const GroupBytes& bytes,
+                                                 const GroupBytes& growth) {
   std::map<Address, Burden> burdens;
   for (const partition::TablePtr& table : tables_with_groups(state)) {
     for (const partition::PartitionId partition : table->partition_ids()) {
       const auto known = bytes.find({table->id, partition});
       const Holding holding{table.get(), partition, known == bytes.end() ? 0 : known->second};
+      const auto grown = growth.find({table->id, partition});
       for (const Address& node : table->replicas(partition)) {
+        burdens[node].growth += grown == growth.end() ? 0 : grown->second;
         burdens[node].bytes += holding.bytes;
         burdens[node].holdings.push_back(holding);
       }
@@ -46,28 +50,34 @@ std::map<std::string, std::vector<Burden>> weigh(const State& state, const Group
 
 // The replica that best closes the gap between two nodes, if one closes enough of it to be worth copying.
 std::optional<Holding> best_to_move(const Burden& from, const Burden& to, uint64_t slack_bytes) {
-  const uint64_t gap = from.bytes - to.bytes;
+  // The time until the next report can be twice that since the last.
+  const uint64_t gap = from.bytes - std::min(from.bytes, to.bytes + 2 * to.growth);
   if (gap <= std::max(slack_bytes, from.bytes / 5)) return std::nullopt;
   std::optional<Holding> best;
-  uint64_t best_gain = slack_bytes / 16;
+  std::pair<bool, uint64_t> best_rank;
   for (const Holding& holding : from.holdings) {
     const uint64_t gain = holding.bytes < gap ? std::min(holding.bytes, gap - holding.bytes) : 0;
-    if (gain <= std::max(best_gain, holding.bytes / 4) ||
+    // A shard would move with its home, and finals would wait for its new merger.
+    const std::pair rank(std::ranges::count(holding.table->shards, std::optional(holding.partition),
+                                            &partition::ShardDef::home) == 0,
+                         gain);
+    if (gain <= std::max(slack_bytes / 16, holding.bytes / 4) || rank <= best_rank ||
         to.count_of(holding.table) >= from.count_of(holding.table) ||
         std::ranges::count(holding.table->replicas(holding.partition), *to.node) > 0) {
       continue;
     }
     best = holding;
-    best_gain = gain;
+    best_rank = rank;
   }
   return best;
 }
 
 }  // namespace
 
-std::vector<Relocate> even_out_bytes(const State& state, const GroupBytes& bytes, uint64_t slack_bytes) {
+std::vector<Relocate> even_out_bytes(const State& state, const GroupBytes& bytes, const GroupBytes& growth,
+                                     uint64_t slack_bytes) {
   std::map<partition::TableId, Placements> moves;
-  for (auto& [zone, burdens] : weigh(state, bytes)) {
+  for (auto& [zone, burdens] : weigh(state, bytes, growth)) {
     std::ranges::sort(burdens, std::greater(), [](const Burden& b) { return std::tie(b.bytes, *b.node); });
     const Burden& lightest = burdens.back();
     for (const Burden& heavy : burdens) {

@@ -4,6 +4,7 @@
 
 #include "catalog/model/colocation.h"
 #include "catalog/model/logins.h"
+#include "catalog/model/policy_changes.h"
 #include "catalog/model/readers.h"
 #include "catalog/model/roles.h"
 #include "catalog/model/rollups.h"
@@ -154,6 +155,7 @@ void check_effects(const State& before, const Together& change, const State& aft
   check_new_views(before, user, after);
   check_new_keys(before, user, after);
   check_closed_dimensions(before, user, after);
+  check_room_for_policies(before, after);
 }
 
 }  // namespace millrace::catalog

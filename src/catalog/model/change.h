@@ -24,6 +24,8 @@ namespace millrace::catalog {
 struct CreateTable {
   partition::TableDef table;
   uint32_t partitions = 0;
+  Since<8> since_8;
+  RowSecurity row_security;  // Of one that is restored, which must not be without it for a moment.
 };
 
 // `table` is an edited copy of the current definition, with its version and moves untouched.
@@ -52,8 +54,23 @@ struct ExpectOpenFields {
   bool operator==(const ExpectOpenFields&) const = default;
 };
 
+// These two change nothing, and keep DROP COLUMN and a new view from missing each other. This one goes with
+// the drop, and fails if the table has any view but those that were found not to read the column.
+struct ExpectViews {
+  uint32_t table = 0;
+  std::set<std::string> fingerprints;
+};
+
+// Goes with a view, and fails if more of the table's columns have been dropped than when it was defined.
+struct ExpectColumns {
+  uint32_t table = 0;
+  uint32_t dropped = 0;
+};
+
 struct CreateReferenceTable {
   ReferenceTable table;
+  Since<8> since_8;
+  RowSecurity row_security;  // As in CreateTable.
 };
 
 // `table` is an edited copy of the current one, with its version untouched. Its name is ignored.
@@ -75,6 +92,8 @@ struct CreateView {
   ViewDef view;
   Since<6> since_6;
   std::string source_fingerprint;  // Of the view that it was bound to, if it is stacked.
+  Since<8> since_8;
+  RowSecurity row_security;  // As in CreateTable.
 };
 
 // `view` has the id of the one that it replaces, whose table it must have and whose columns it must begin
@@ -139,6 +158,20 @@ struct DropSchema {
 struct SetComments {
   uint32_t id = 0;
   Comments comments;
+};
+
+// Of a table or materialized view. Changes what is given.
+struct SetRowSecurity {
+  uint32_t relation = 0;
+  std::optional<bool> is_enabled;
+  std::optional<bool> is_forced;
+};
+
+// Creates, alters, renames or drops one. It must still be as it was `before`.
+struct ChangePolicy {
+  uint32_t relation = 0;
+  std::optional<Policy> before;
+  std::optional<Policy> after;
 };
 
 struct CreateSource {
@@ -210,6 +243,13 @@ struct AlterRole {
   std::optional<bool> creates_views;
   std::optional<int32_t> connection_limit;  // Negative for none.
   bool resets_settings = false;
+  std::map<std::string, std::optional<std::string>> settings;
+  Since<8> since_8;
+  std::optional<bool> bypasses_row_security;
+};
+
+// Sets them, or resets those that have no value.
+struct AlterSystem {
   std::map<std::string, std::optional<std::string>> settings;
 };
 
@@ -320,6 +360,8 @@ struct AddUsers {
   std::vector<User> users;
   Since<6> since_6;
   bool all_create_views = true;  // As in State. It can only take that away.
+  Since<8> since_8;
+  SystemSettings settings;  // Taken only by a cluster that has none.
 };
 
 // By their versions. Those that are gone already are passed over.
@@ -328,11 +370,12 @@ struct ClearTombstones {
 };
 
 // What a transaction can do. Stored by position: add new kinds at the end.
-using Step = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
-                          CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
-                          Grant, PutPlainView, RenameRelation, ReplaceView, ExpectOpenFields, ResetRetention,
-                          SetLocked, AlterSource, PutPublication, DropPublication, AlterRole, CreateSchema,
-                          AlterSchema, DropSchema, SetComments>;
+using Step =
+    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
+                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutPlainView,
+                 RenameRelation, ReplaceView, ExpectOpenFields, ResetRetention, SetLocked, AlterSource,
+                 PutPublication, DropPublication, AlterRole, CreateSchema, AlterSchema, DropSchema,
+                 SetComments, SetRowSecurity, ChangePolicy, AlterSystem, ExpectViews, ExpectColumns>;
 
 // A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
 // by this number, the second by the next, and so on.
@@ -373,7 +416,9 @@ using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, Repla
 // The change itself, or those of its steps, if of this kind.
 template <class Kind>
 std::vector<const Kind*> steps_of_kind(const Change& change) {
-  if (const auto* alone = std::get_if<Kind>(&change)) return {alone};
+  if constexpr (std::is_constructible_v<Change, Kind>) {
+    if (const auto* alone = std::get_if<Kind>(&change)) return {alone};
+  }
   std::vector<const Kind*> found;
   if (const auto* together = std::get_if<Together>(&change)) {
     for (const Step& step : together->steps) {

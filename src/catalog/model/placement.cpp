@@ -29,6 +29,14 @@ class Layout {
     add(std::move(members));
   }
 
+  // Or several nodes of one zone would choose the same followers before those had chosen theirs.
+  void alternate_zones() {
+    std::map<size_t, size_t> seen_by_zone;
+    std::vector<size_t> turns(nodes_.size());
+    for (const size_t node : active_) turns[node] = seen_by_zone[nodes_[node].zone]++;
+    std::ranges::sort(active_, {}, [&](size_t node) { return std::pair(turns[node], node); });
+  }
+
   // Every active node leads the groups of one set. Where numbers allow, the sets are disjoint triples.
   void add_new(size_t groups) {
     std::vector<Members> sets;
@@ -55,12 +63,18 @@ class Layout {
     while (groups_.size() < groups) add(*std::ranges::min_element(sets, {}, burden));
   }
 
-  // Gives each set of new groups one leader, from the `first` node on. Its followers take turns at being
-  // second.
+  // Gives each set of new groups one leader, from the `first` node on. The zones take turns at leading, so
+  // that each also has its share of the followers, where mergers go. Those take turns at being second.
   void gather_new(size_t first) {
     std::vector<bool> is_claimed(groups_.size());
-    for (size_t i = 0; i < active_.size(); ++i) {
-      const size_t leader = active_[(first + i) % active_.size()];
+    std::vector<size_t> candidates = active_;
+    std::ranges::rotate(candidates, candidates.begin() + static_cast<ptrdiff_t>(first % candidates.size()));
+    std::map<size_t, int> leaders_by_zone;
+    while (!candidates.empty()) {
+      const auto next = std::ranges::min_element(
+          candidates, {}, [&](size_t node) { return leaders_by_zone[nodes_[node].zone]; });
+      const size_t leader = *next;
+      candidates.erase(next);
       std::map<size_t, int> seconds;
       for (size_t group = 0; group < groups_.size(); ++group) {
         Members& members = groups_[group];
@@ -72,6 +86,7 @@ class Layout {
         count(members, 1);
         if (members.size() > 1) ++seconds[members[1]];
       }
+      if (!seconds.empty()) ++leaders_by_zone[nodes_[leader].zone];
     }
   }
 
@@ -240,7 +255,7 @@ size_t count_active(const std::vector<NodeDef>& nodes) {
 }  // namespace
 
 std::vector<Replicas> place_groups(const std::vector<NodeDef>& nodes, size_t groups, size_t rotation,
-                                   Leaders leaders) {
+                                   Leaders leaders, NodeOrder order) {
   // Three replicas on any nodes are safer than fewer on good ones.
   std::vector<NodeDef> usable = nodes;
   for (const NodeState state : {NodeState::kDraining, NodeState::kLost}) {
@@ -250,6 +265,7 @@ std::vector<Replicas> place_groups(const std::vector<NodeDef>& nodes, size_t gro
   }
 
   Layout layout(usable, rotation, leaders);
+  if (order == NodeOrder::kAlternatingZones) layout.alternate_zones();
   layout.add_new(groups);
   if (leaders == Leaders::kGathered) layout.gather_new(rotation / kReplicas % kReplicas);
   const auto always = [](const auto&...) { return true; };

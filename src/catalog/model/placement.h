@@ -18,9 +18,16 @@ inline Leaders leaders_of(const partition::TableDef& table) {
   return table.gathers_leaders ? Leaders::kGathered : Leaders::kSpread;
 }
 
+// In which order nodes choose their followers. Layout 7 goes by the list.
+enum class NodeOrder : uint8_t { kAlternatingZones, kListed };
+
 // Places new groups. Small tables with different `rotation`s start on different nodes.
+//
+// Each keeper of the catalog calls this by itself to place shards, so for one layout the result must be the
+// same in every release.
 std::vector<partition::Replicas> place_groups(const std::vector<NodeDef>& nodes, size_t groups,
-                                              size_t rotation, Leaders leaders = Leaders::kSpread);
+                                              size_t rotation, Leaders leaders = Leaders::kSpread,
+                                              NodeOrder order = NodeOrder::kAlternatingZones);
 
 // Fills in the placement of a new table, unless it has one.
 Result<> place_table(const std::vector<NodeDef>& nodes, size_t rotation, CreateTable& create);

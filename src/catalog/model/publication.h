@@ -1,4 +1,5 @@
-// A publication, which sends a view's results to Kafka or to a webhook. Its table's clock keeps its cursor.
+// A publication, which sends a view's results to Kafka or to a webhook, or a table's records to a lake (see
+// lakes.h). Its table's clock keeps its cursor.
 #pragma once
 
 #include <map>
@@ -20,7 +21,7 @@ struct PublicationDef {
 
   uint32_t id = 0;
   std::string name;
-  uint32_t view = 0;
+  uint32_t view = 0;     // Of a lake, its table.
   uint64_t version = 0;  // Raised by every change.
   bool is_enabled = true;
   Timestamp from = kBeginningOfTime;  // It sends the windows that end after this,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
 
 namespace millrace::catalog {
@@ -23,6 +24,24 @@ class Readers {
     return known_[{&user, relation}] = may;
   }
 
+  // As in PostgreSQL, a grant passes on no more than those who can change the view, or one under it, have.
+  bool owners_may_read(const PlainView& view) {
+    std::set<uint32_t> views = state_.relations_under(view.id);
+    views.insert(view.id);
+    for (const uint32_t id : views) {
+      if (const auto stored = find(state_.views, id); stored && layout_ >= 7 && !authors_may_read(*stored))
+        return false;
+      const auto each = find(state_.plain_views, id);
+      if (!each) continue;
+      const auto suffices = [&](const User& user) { return may_read_sources(user, *each); };
+      const auto falls_short = [&](const auto& user) {
+        return user.second->owns(id) && !suffices(*user.second);
+      };
+      if (std::ranges::any_of(state_.users, falls_short) || !all(each->authors, suffices)) return false;
+    }
+    return true;
+  }
+
  private:
   bool may_read_stored(const User& user, uint32_t relation) const {
     if (!may_reach(state_, user, relation)) return false;
@@ -31,9 +50,12 @@ class Readers {
     return may_read_input(user, *view) || (user.has(Right::kRead, relation) && authors_may_read(*view));
   }
 
+  // A view is computed from all rows, whatever their policies say.
   bool may_read_input(const User& user, const ViewDef& view) const {
-    if (view.source != 0) return may_read_stored(user, view.source);
-    const auto may_read_one = [&](uint32_t table) { return may_read_stored(user, table); };
+    const auto may_read_one = [&](uint32_t input) {
+      return may_read_stored(user, input) && !is_restricted(state_, user.name, input);
+    };
+    if (view.source != 0) return may_read_one(view.source);
     return may_read_one(view.table) && std::ranges::all_of(view.dimensions, may_read_one);
   }
 
@@ -55,24 +77,6 @@ class Readers {
                                [&](const PlainView::Source& source) { return may_read(user, source.id); });
   }
 
-  // As in PostgreSQL, a grant passes on no more than those who can change the view, or one under it, have.
-  bool owners_may_read(const PlainView& view) {
-    std::set<uint32_t> views = state_.relations_under(view.id);
-    views.insert(view.id);
-    for (const uint32_t id : views) {
-      if (const auto stored = find(state_.views, id); stored && layout_ >= 7 && !authors_may_read(*stored))
-        return false;
-      const auto each = find(state_.plain_views, id);
-      if (!each) continue;
-      const auto suffices = [&](const User& user) { return may_read_sources(user, *each); };
-      const auto falls_short = [&](const auto& user) {
-        return user.second->owns(id) && !suffices(*user.second);
-      };
-      if (std::ranges::any_of(state_.users, falls_short) || !all(each->authors, suffices)) return false;
-    }
-    return true;
-  }
-
   const State& state_;
   uint32_t layout_;
   std::map<std::pair<const User*, uint32_t>, bool> known_;
@@ -82,6 +86,10 @@ class Readers {
 
 bool may_read(const State& state, const User& user, uint32_t relation, uint32_t layout) {
   return user.has(Right::kRead, kEveryRelation) || Readers(state, layout).may_read(user, relation);
+}
+
+bool passes_rights_on(const State& state, const PlainView& view) {
+  return Readers(state, newest_layout()).owners_may_read(view);
 }
 
 }  // namespace millrace::catalog

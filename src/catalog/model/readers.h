@@ -8,4 +8,7 @@ namespace millrace::catalog {
 // By the rules of the release that brought `layout`, since all replicas must judge a logged change alike.
 bool may_read(const State& state, const User& user, uint32_t relation, uint32_t layout);
 
+// Whether a grant on the view gives anything: all who can change it may read what it reads.
+bool passes_rights_on(const State& state, const PlainView& view);
+
 }  // namespace millrace::catalog

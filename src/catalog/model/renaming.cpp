@@ -55,18 +55,4 @@ void rename_relation(State& state, uint32_t id, const std::string& name) {
   follow_rollups(state);
 }
 
-void keep_column_names_for_views(State& state, const ReferenceTable& table, const Schema& columns) {
-  const auto kept = columns | std::views::take(table.columns.size());
-  if (std::ranges::equal(table.columns, kept, {}, &Field::name, &Field::name)) return;
-  for (auto& [name, stored] : state.plain_views) {
-    const auto found = std::ranges::find(stored->sources, table.id, &PlainView::Source::id);
-    if (found == stored->sources.end() || !found->column_names.empty()) continue;
-    const auto view = std::make_shared<PlainView>(*stored);
-    PlainView::Source& source = view->sources[found - stored->sources.begin()];
-    for (const Field& column : table.columns | std::views::take(source.columns))
-      source.column_names.push_back(column.name);
-    stored = view;
-  }
-}
-
 }  // namespace millrace::catalog

@@ -1,4 +1,4 @@
-// The names of relations and columns. All that depends on one goes by its id or position, so they can change.
+// The names of relations. All that depends on one goes by its id, so they can change.
 #pragma once
 
 #include "catalog/model/state.h"
@@ -12,9 +12,5 @@ void check_aside_is_free(const State& state, const std::string& table);
 void check_stream_table_name(std::string_view name);
 
 void rename_relation(State& state, uint32_t id, const std::string& name);
-
-// Call before `table` gets these columns. Plain views of earlier releases did not record the names that their
-// text uses.
-void keep_column_names_for_views(State& state, const ReferenceTable& table, const Schema& columns);
 
 }  // namespace millrace::catalog

@@ -57,6 +57,7 @@ void apply_change(State& state, const AlterRole& alter) {
     }
   }
   user.creates_views = alter.creates_views.value_or(user.creates_views);
+  user.bypasses_row_security = alter.bypasses_row_security.value_or(user.bypasses_row_security);
   if (const std::optional<int32_t> limit = alter.connection_limit)
     user.options.connection_limit = *limit < 0 ? std::nullopt : limit;
   if (alter.resets_settings) user.options.settings.clear();
@@ -98,7 +99,20 @@ RoleOptions options_of_user(const State& state, std::string_view user) {
     if (!options.connection_limit) options.connection_limit = role->options.connection_limit;
     options.settings.insert(role->options.settings.begin(), role->options.settings.end());
   }
+  for (const auto& [name, amount] : limits_of_user(state, user)) options.settings[name] = amount;
   return options;
+}
+
+std::map<std::string, std::string> limits_of_user(const State& state, std::string_view user) {
+  std::map<std::string, std::string> limits;
+  for (const User* role : roles_of(state, user)) {
+    for (const auto& [name, amount] : role->options.settings) {
+      if (!name.starts_with(kLimitPrefix)) continue;
+      std::string& least = limits.try_emplace(name, amount).first->second;
+      if (std::stoull(amount) < std::stoull(least)) least = amount;
+    }
+  }
+  return limits;
 }
 
 }  // namespace millrace::catalog

@@ -15,7 +15,9 @@ void inherit_rights(State& state);
 std::vector<const User*> roles_of(const State& state, std::string_view user);
 
 bool may_create_views(const State& state, std::string_view user);
-// The user's own, and else those of the nearest role that has one.
+// The user's own, and else those of the nearest role that has one. Its limits are those of limits_of_user().
 RoleOptions options_of_user(const State& state, std::string_view user);
+// Of each, the least among the user and all their roles. They are stored as positive whole numbers.
+std::map<std::string, std::string> limits_of_user(const State& state, std::string_view user);
 
 }  // namespace millrace::catalog

@@ -52,9 +52,10 @@ uint64_t view_bytes(const State& state) {
   return bytes;
 }
 
-std::set<uint32_t> owned_relations(const State& state) {
+std::set<uint32_t> owned_relations(const State& state, bool by_admins_too = true) {
   std::set<uint32_t> with_owner;
   for (const auto& [name, user] : state.users) {
+    if (!by_admins_too && user->has(Right::kAdmin, kEveryRelation)) continue;
     for (const auto& [relation, rights] : user->rights) {
       if (user->owns(relation)) with_owner.insert(relation);
     }
@@ -63,7 +64,8 @@ std::set<uint32_t> owned_relations(const State& state) {
 }
 
 uint64_t owned_view_bytes(const State& state) {
-  const std::set<uint32_t> with_owner = owned_relations(state);
+  // Since layout 8 administrators own the plain views that they make, and those take no room from others.
+  const std::set<uint32_t> with_owner = owned_relations(state, /*by_admins_too=*/state.layout < 8);
   uint64_t bytes = 0;
   const auto add = [&](const auto& named) {
     if (with_owner.contains(named.second->id) || !named.second->authors.empty())

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/model/column_changes.h"
 #include "catalog/model/logins.h"
 
 namespace millrace::catalog {
@@ -251,7 +252,7 @@ void apply_change(State& state, const SetComments& set) {
     if (text.size() > kCommentBytesMax)
       throw Error(sqlstate::kLimitExceeded, "a comment can have {} KiB", kCommentBytesMax >> 10);
     comments[column] = text;
-    if (text.empty()) comments.erase(column);
+    if (text.empty() || (column > 0 && is_dropped_column(state, set.id, column - 1))) comments.erase(column);
   }
   if (!comments.empty()) state.comments[set.id] = std::make_shared<const Comments>(std::move(comments));
   if (comment_bytes(state) > std::max(bytes_before, kAllCommentBytesMax))

@@ -16,32 +16,60 @@ using partition::TableDef;
 
 // Every leader answers every shard, so their number is kept within reason.
 constexpr size_t kShardsMax = 128;
+// Up to this many, the mergers' work and memory count for more than their messages.
+constexpr size_t kUsualShardsMax = 32;
 
-// The partition whose nodes have least to do for the table's clock and shards, unless all their leaders
-// merge one.
-std::optional<PartitionId> next_home(const TableDef& table) {
+// A large table's leaders gather at rest, and have most to do just when a load begins.
+constexpr size_t kSharesLeadersUpTo = 4;
+
+// With the partition whose nodes have least to do for the table's clock and shards, and led by one of those
+// that merges none yet, in the zone that has fewest. Nothing if there is no such node. Layout 7 takes only
+// the partition's own leader.
+std::optional<partition::ShardDef> next_shard(const State& state, const TableDef& table, size_t count) {
+  const bool may_choose = state.layout >= 8;
+  std::map<Address, std::string> zones;
+  for (const NodeDef& node : state.nodes) zones[node.address] = may_choose ? node.zone : "";
   std::set<Address> mergers;
+  std::map<std::string, int> in_zone;
   std::map<Address, int> holds;
   for (const Address& node : table.clock) ++holds[node];
   for (const partition::ShardDef& shard : table.shards) {
     mergers.insert(shard.replicas.front());
+    ++in_zone[zones[shard.replicas.front()]];
     for (const Address& node : shard.replicas) ++holds[node];
   }
-  std::optional<std::tuple<int, bool, PartitionId>> best;
+  std::optional<std::tuple<int, bool, int, bool, PartitionId, size_t>> best;
   for (const PartitionId id : table.partition_ids()) {
     const Replicas& replicas = table.partitions[id];
-    if (mergers.contains(replicas.front())) continue;
     int held = 0;
     for (const Address& node : replicas) held += holds[node];
-    const std::tuple rank(held, replicas.front() == table.clock.front(), id);
-    if (!best || rank < *best) best = rank;
+    for (size_t place = 0; place < (may_choose ? replicas.size() : 1); ++place) {
+      if (mergers.contains(replicas[place])) continue;
+      const bool is_second_choice = (place == 0) != (count <= kSharesLeadersUpTo);
+      const std::tuple rank(held, is_second_choice, in_zone[zones[replicas[place]]],
+                            replicas[place] == table.clock.front(), id, place);
+      if (!best || rank < *best) best = rank;
+    }
   }
-  return best ? std::optional(std::get<2>(*best)) : std::nullopt;
+  if (!best) return std::nullopt;
+  const auto [held, is_second_choice, zone_mergers, has_clock, home, place] = *best;
+  Replicas replicas = table.partitions[home];
+  // The partition's leader stands next, since its other follower may merge a shard too.
+  std::ranges::rotate(std::span(replicas).first(place + 1), std::span(replicas).begin() + place);
+  return partition::ShardDef{std::move(replicas), home};
+}
+
+size_t machine_count(const TableDef& table) {
+  std::set<Address> machines;
+  for (const Replicas& replicas : table.partitions) machines.insert(replicas.begin(), replicas.end());
+  return machines.size();
 }
 
 // Led by nodes that merge none of the table's shards, if there are enough.
-std::vector<Replicas> place_apart(const std::vector<NodeDef>& nodes, const TableDef& table, size_t count) {
-  const std::vector<Replicas> sets = place_groups(nodes, nodes.size(), table.id);
+std::vector<Replicas> place_apart(const State& state, const TableDef& table, size_t count) {
+  const std::vector<Replicas> sets =
+      place_groups(state.nodes, state.nodes.size(), table.id, Leaders::kSpread,
+                   state.layout >= 8 ? NodeOrder::kAlternatingZones : NodeOrder::kListed);
   std::vector<Replicas> placed;
   std::ranges::copy_if(sets, std::back_inserter(placed), [&](const Replicas& replicas) {
     return std::ranges::none_of(
@@ -54,13 +82,17 @@ std::vector<Replicas> place_apart(const std::vector<NodeDef>& nodes, const Table
 
 }  // namespace
 
-size_t usual_shard_count(const TableDef& table) {
-  std::set<Address> machines;
-  for (const Replicas& replicas : table.partitions) machines.insert(replicas.begin(), replicas.end());
+size_t least_shard_count(const TableDef& table) {
+  const size_t machines = machine_count(table);
   const size_t leaders_at_rest =
-      table.gathers_leaders ? (machines.size() + kReplicas - 1) / kReplicas : table.partitions.size();
-  const auto by_machines = static_cast<size_t>(std::sqrt(2 * machines.size()));
-  return std::bit_floor(std::min({by_machines, leaders_at_rest, kShardsMax}));
+      table.gathers_leaders ? (machines + kReplicas - 1) / kReplicas : table.partitions.size();
+  return std::bit_floor(
+      std::min({static_cast<size_t>(std::sqrt(2 * machines)), leaders_at_rest, kShardsMax}));
+}
+
+size_t usual_shard_count(const TableDef& table) {
+  const size_t by_machines = std::min({machine_count(table) / 2, table.partitions.size(), kUsualShardsMax});
+  return std::max(least_shard_count(table), std::bit_floor(by_machines));
 }
 
 size_t shard_count_max(const State& state) {
@@ -74,12 +106,12 @@ void add_shards(const State& state, TableDef& table, size_t count) {
   const size_t before = table.shards.size();
   if (count <= before) return;
   while (table.shards.size() < count) {
-    const std::optional<PartitionId> home = next_home(table);
-    if (!home) break;
-    table.shards.push_back({table.partitions[*home], home});
+    std::optional<partition::ShardDef> shard = next_shard(state, table, count);
+    if (!shard) break;
+    table.shards.push_back(std::move(*shard));
   }
   if (table.shards.size() < count) {
-    for (Replicas& replicas : place_apart(state.nodes, table, count - table.shards.size()))
+    for (Replicas& replicas : place_apart(state, table, count - table.shards.size()))
       table.shards.push_back({std::move(replicas)});
   }
   for (size_t index = before; index < count; ++index)

@@ -4,6 +4,7 @@
 
 #include "catalog/model/readers.h"
 #include "catalog/model/room.h"
+#include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
 #include "format/zone_rules.h"
 
@@ -214,6 +215,10 @@ bool State::allows(std::string_view user, Right right, uint32_t relation) const 
   if (!found) return false;
   if (right != Right::kLogin && relation != kEveryRelation && !may_reach(*this, *found, relation))
     return false;
+  // Even the outcome of a new row tells whether a hidden one has its key. But a sender who may read nothing
+  // can go on adding rows, which changes none.
+  const bool only_sends = right == Right::kWrite && !found->has(Right::kRead, relation);
+  if ((bit(right) & kAllWrites) != 0 && !only_sends && is_restricted(*this, user, relation)) return false;
   if ((found->sparing_streams & bit(right)) != 0 && find(tables, relation))
     return (found->granted(relation) & bit(right)) != 0 || found->has(Right::kAdmin, relation);
   if (found->has(right, kEveryRelation)) return true;

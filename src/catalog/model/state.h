@@ -9,10 +9,12 @@
 
 #include "base/network.h"
 #include "base/persistent_map.h"
+#include "catalog/model/policy.h"
 #include "catalog/model/publication.h"
 #include "catalog/model/user.h"
 #include "column/column.h"
 #include "partition/table/join_sides.h"
+#include "partition/table/reach.h"
 #include "partition/table/table.h"
 
 namespace millrace::catalog {
@@ -64,6 +66,10 @@ struct Author {
 struct ViewDef {
   // What is computed for a view goes by this. Its rights, cursors and dependents go by `id`.
   uint32_t plan_id() const { return replacement != 0 ? replacement : id; }
+  // Whether each of its rows is one record. See query/bind/row_views.h.
+  bool is_of_rows() const { return time_column.has_value(); }
+  // Its windows that start earlier depend on records before `cutoff`.
+  Timestamp whole_from(Timestamp cutoff) const { return partition::whole_from(cutoff, reach); }
 
   uint32_t id = 0;
   std::string name;
@@ -90,6 +96,8 @@ struct ViewDef {
   // Of the session that defined it, for printing SQL that means the same. Empty if they are not known.
   std::string zone;
   std::string date_style;
+  std::optional<uint32_t> time_column;  // Only in a view of rows: the one that shows the event time.
+  Duration reach{};  // The `within` of its PREVIOUS, or of its source's. See partition/table/reach.h.
 };
 
 // A query with a name, which runs whenever it is read.
@@ -100,7 +108,7 @@ struct PlainView {
     std::string name;
     uint32_t columns = 0;
     Since<6> since_6;
-    std::vector<std::string> column_names;  // Only a reference table's, since no others can change.
+    std::vector<std::string> column_names;  // Empty while none has been renamed or dropped.
   };
 
   uint32_t id = 0;
@@ -357,6 +365,9 @@ struct ZoneRules {
   std::shared_ptr<const std::vector<uint32_t>> digests;  // The format::zone_digests().
 };
 
+// What ALTER SYSTEM has set, by name. See single_sign_on.h.
+using SystemSettings = std::map<std::string, std::string, std::less<>>;
+
 // Immutable once shared, so any thread may read it. Tables, reference tables and views share one space of
 // names, in which each is known by its key (see names.h). Ids start at 1 and are never reused.
 struct State {
@@ -395,6 +406,8 @@ struct State {
   ByName<SchemaDef> schemas = first_schemas();
   std::map<uint32_t, std::shared_ptr<const Comments>> comments;  // By the id of a schema, table or view.
   std::set<std::string, std::less<>> unquoted_names;  // The keys that got quotes when schemas came.
+  std::map<uint32_t, std::shared_ptr<const RowSecurity>> row_security;  // By table or materialized view.
+  SystemSettings settings;
 
   bool has_schemas() const { return layout >= 8; }
   // Whether it needs upgrade::converted(). New rules for time zones wait until all nodes have them.
@@ -425,7 +438,8 @@ struct State {
   bool requires_login() const { return secured || !users.empty(); }
   // Whether `user` has `right` on a table, reference table or view, or with kEveryRelation on the whole
   // cluster. A right on a table covers its views, and whoever may read all that a plain view reads may read
-  // it. A right on a relation counts only with USAGE on its schema.
+  // it. A right on a relation counts only with USAGE on its schema. The right to read may be restricted to
+  // some rows: see row_security.h.
   bool allows(std::string_view user, Right right, uint32_t relation = kEveryRelation) const;
 };
 

@@ -52,6 +52,9 @@ inline constexpr uint8_t kAllWrites =
 // Reads a set of rights. In layout 1, kWrite stood for all kinds of write.
 uint8_t decode_rights(Reader& in);
 
+// The settings whose names begin so are limits. Only administrators change them, and the strictest applies.
+inline constexpr std::string_view kLimitPrefix = "millrace.max_";
+
 struct RoleOptions {
   std::optional<int32_t> connection_limit;
   std::map<std::string, std::string> settings;  // With which sessions begin.
@@ -76,6 +79,8 @@ struct User {
   std::map<uint32_t, uint8_t> inherited;  // Those of `rights` that come only from roles.
   bool creates_views = false;             // Also when not all may.
   RoleOptions options;
+  Since<8> since_8;
+  bool bypasses_row_security = false;
 
   static User decode(Reader& in);
 

@@ -9,7 +9,10 @@ Task<> RemoteTable::open(std::string name) {
   const State state = co_await fetch_state_for_names(rpc_, seeds_);
   version_ = state.version;
   table_ = state.stream_table(key_named(state, name));
-  if (!table_) throw Error(sqlstate::kUndefinedTable, "stream table \"{}\" does not exist", name);
+  if (!table_) {  // Clients are not told of other relations.
+    throw Error(sqlstate::kUndefinedTable,
+                "stream table \"{}\" does not exist; a reference table is loaded with COPY", name);
+  }
   tasks_.spawn(follow());
 }
 

@@ -108,7 +108,7 @@ void ReplicatedService::start(Observer observer) {
   serve<AwaitVersion>();
   serve<AwaitDrops>();
   handlers_.push_back(rpc_.serve<Describe>(
-      [this](Caller caller, Describe request) { return describe(std::move(caller.user), request); }));
+      [this](Caller caller, Describe request) { return describe(std::move(caller), request); }));
   handlers_.push_back(
       rpc_.serve<Administer>([this](Caller caller, Administer request) -> Task<std::monostate> {
         co_await wrap_command_(caller, request, administer(request));
@@ -545,7 +545,7 @@ Task<std::monostate> ReplicatedService::answer(AwaitVersion request) {
   co_return {};
 }
 
-Task<State> ReplicatedService::describe(std::string user, Describe request) {
+Task<State> ReplicatedService::describe(Caller caller, Describe request) {
   if (state_->cluster == 0) {
     throw Error(sqlstate::kUnavailable, "node {} belongs to no cluster yet; `millrace init` forms one",
                 rpc_.self());
@@ -553,13 +553,19 @@ Task<State> ReplicatedService::describe(std::string user, Describe request) {
   if (!request.even_if_stopped) check_running();
   if (request.whole) {
     or_throw(co_await sync());
+    if (caller.layout_max < state_->layout) {
+      throw Error(sqlstate::kUnsupported,
+                  "the cluster's upgrade is finalized, so this command needs the program of release {}",
+                  release());
+    }
     co_return for_backup(*state_);
   }
   // Without the catalog's majority, what this node knows is still good enough to write and read by.
   std::ignore = co_await sync();
   // Judging thousands of plain views takes a while.
-  const auto show = [user, state = state_] { return visible_to(user, *state); };
-  State shown = user.empty() ? show() : co_await offload(runtime_, Priority::kIntake, show);
+  const auto show = [user = caller.user, state = state_] { return visible_to(user, *state); };
+  State shown = caller.user.empty() ? show() : co_await offload(runtime_, Priority::kIntake, show);
+  if (caller.layout_max == kOldestLayout) disguise_new_types(shown);
   shown.incarnations = tracker_.incarnations();
   co_return shown;
 }

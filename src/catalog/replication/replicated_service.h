@@ -110,7 +110,7 @@ class ReplicatedService final : public Service {
   Task<bool> answer(AwaitDrops request);
   Task<Parcel> answer(OfferUpdate request);
   Task<std::monostate> answer(AwaitVersion request);
-  Task<State> describe(std::string user, Describe request);
+  Task<State> describe(Caller caller, Describe request);
   Task<> administer(Administer request);
   Task<CheckMembers::Reply> answer(CheckMembers request);
   Task<Inquire::Reply> answer(Inquire request);

@@ -102,7 +102,7 @@ TEST(PlacementTest, ByDefaultEachSetHasOneLeaderWhoseFollowersShareItsSuccession
 }
 
 TEST(PlacementTest, ShardsFollowATablesMachinesAndNotItsLeaders) {
-  for (const auto& [machines, shards] : {std::pair{3, 1}, {6, 2}, {12, 4}, {80, 8}, {1000, 32}}) {
+  for (const auto& [machines, shards] : {std::pair{3, 1}, {6, 2}, {12, 4}, {80, 32}, {1000, 32}}) {
     SCOPED_TRACE(machines);
     const auto nodes = make_nodes(machines, 3);
     CreateTable create;
@@ -110,6 +110,66 @@ TEST(PlacementTest, ShardsFollowATablesMachinesAndNotItsLeaders) {
     EXPECT_EQ(usual_shard_count(create.table), shards);
     create.table.partitions = place_groups(nodes, create.table.partitions.size(), 0, Leaders::kSpread);
     EXPECT_EQ(usual_shard_count(create.table), shards);
+  }
+}
+
+void expect_mergers_to_be_spread(std::vector<NodeDef> nodes, size_t rotation) {
+  State state;
+  state.layout = 8;
+  state.nodes = std::move(nodes);
+  CreateTable create;
+  ASSERT_TRUE(place_table(state.nodes, rotation, create));
+  add_shards(state, create.table, 32);
+  std::set<Address> mergers;
+  std::map<std::string, int> in_zone;
+  for (const partition::ShardDef& shard : create.table.shards) {
+    ASSERT_TRUE(shard.home);
+    const partition::Replicas& home = create.table.partitions[*shard.home];
+    EXPECT_TRUE(std::ranges::is_permutation(shard.replicas, home));
+    EXPECT_NE(shard.replicas[0], home[0]);
+    EXPECT_EQ(shard.replicas[1], home[0]);
+    EXPECT_TRUE(mergers.insert(shard.replicas[0]).second);
+    ++in_zone[state.find_node(shard.replicas[0])->zone];
+  }
+  for (const auto& [zone, count] : in_zone) EXPECT_LE(count, 12) << zone;
+}
+
+TEST(PlacementTest, ALargeTablesMergersAreEvenOverZonesAndLeadNothingAtRest) {
+  for (const size_t count : {66, 80, 81}) {
+    for (const size_t rotation : {0, 1, 5, 31}) {
+      SCOPED_TRACE(fmt::format("{} nodes, rotation {}", count, rotation));
+      std::vector<NodeDef> nodes = make_nodes(count, 3);
+      expect_mergers_to_be_spread(nodes, rotation);
+      std::ranges::sort(nodes, {}, &NodeDef::address);
+      expect_mergers_to_be_spread(nodes, rotation);
+    }
+  }
+}
+
+// Each keeper places them by itself, and some may run 0.5.1. These are the places that it chooses.
+TEST(PlacementTest, Layout7PlacesShardsAsItsReleaseDoes) {
+  State state;
+  state.layout = 7;
+  state.nodes = make_nodes(6, 3);
+  std::ranges::sort(state.nodes, {}, &NodeDef::address);
+  partition::TableDef table;
+  table.partitions = {{"0:0", "1:1", "2:2"}, {"0:3", "1:4", "2:5"}};
+  table.clock = table.partitions.front();
+  add_shards(state, table, 4);
+  std::vector<Replicas> placed(table.shards.size());
+  std::ranges::transform(table.shards, placed.begin(), &partition::ShardDef::replicas);
+  EXPECT_EQ(placed,
+            (std::vector<Replicas>{
+                {"0:3", "1:4", "2:5"}, {"0:0", "1:1", "2:2"}, {"1:1", "0:0", "2:5"}, {"1:4", "0:0", "2:5"}}));
+}
+
+TEST(PlacementTest, NodesThatAreListedZoneByZoneFormTriplesToo) {
+  std::vector<NodeDef> nodes = make_nodes(81, 3);
+  std::ranges::sort(nodes, {}, &NodeDef::address);
+  for (const size_t rotation : {0, 1, 31}) {
+    const Census census(place_groups(nodes, 162, rotation, Leaders::kGathered));
+    EXPECT_EQ(census.peers_max, 2);
+    EXPECT_EQ(census.leads.size(), 27);
   }
 }
 

@@ -58,6 +58,21 @@ TEST_F(RowsTest, AnEventTimeGoesByTheFeedsZoneAndThenByTheTables) {
   }
 }
 
+TEST_F(RowsTest, TakesTimesOfDayAndBytes) {
+  rows_ = Rows({.schema = {{"due", {TypeId::kTimeOfDay}}, {"frame", {TypeId::kBytes}}}}, "");
+  const auto add_both = [&](const Value& due, const Value& frame) { rows_.add(std::vector{due, frame}); };
+  add_both(TimeOfDay{24h}, Binary{"\\x41"});
+  add_both(std::string_view("6:30 pm"), std::string_view("\\x41"));
+  for (const Value& due : std::vector<Value>{TimeOfDay{24h + 1us}, TimeOfDay{-1us}, int64_t{1200}, Time()})
+    EXPECT_THROW(add_both(due, nullptr), Error);
+  const Batch batch = rows_.take();
+  ASSERT_EQ(batch.rows, 2);
+  EXPECT_EQ(Duration(batch.columns[0].as<int64_t>()[0]), 24h);
+  EXPECT_EQ(Duration(batch.columns[0].as<int64_t>()[1]), 18h + 30min);
+  EXPECT_EQ(batch.columns[1].string(0), "\\x41");
+  EXPECT_EQ(batch.columns[1].string(1), "A");
+}
+
 TEST_F(RowsTest, ARecordThatEndsEarlyGetsDefaultsAndNoTextIsTooLong) {
   partition::TableDef ruled = table();
   ruled.schema[2] = {"code", {TypeId::kText}};

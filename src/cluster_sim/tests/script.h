@@ -42,12 +42,12 @@ class Script : public testing::Test {
     nodes.spawn(1, [this, next = std::move(next)] { return repeat(next); });
   }
 
-  // On the first node. It fills in `events`.
-  void subscribe(const std::string& view, window::Emit emit) {
-    nodes.spawn(0, [this, view, emit] {
-      return listen({.views = {catalog::find(nodes.newest_catalog()->views, view)},
-                     .emit = emit,
-                     .from = Scenario::kBeforeAllWindows});
+  // It fills in `events`.
+  void subscribe(const std::string& view, window::Emit emit, size_t node = 0) {
+    nodes.spawn(node, [this, view, emit, node] {
+      return listen(node, {.views = {catalog::find(nodes.newest_catalog()->views, view)},
+                           .emit = emit,
+                           .from = Scenario::kBeforeAllWindows});
     });
   }
 
@@ -62,8 +62,8 @@ class Script : public testing::Test {
     for (;;) co_await run_sql(*nodes.node(1), next());
   }
 
-  Task<> listen(window::SubscribeRequest request) {
-    for (const auto subscription = nodes.node(0)->windows.subscribe(std::move(request));;)
+  Task<> listen(size_t node, window::SubscribeRequest request) {
+    for (const auto subscription = nodes.node(node)->windows.subscribe(std::move(request));;)
       std::ranges::copy(co_await subscription->next(), std::back_inserter(events));
   }
 };

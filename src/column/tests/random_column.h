@@ -12,7 +12,7 @@ namespace millrace {
 inline constexpr Type kAllTypes[] = {{TypeId::kBoolean},        {TypeId::kInteger}, {TypeId::kBigint},
                                      {TypeId::kNumeric, 30, 2}, {TypeId::kNumeric}, {TypeId::kReal},
                                      {TypeId::kDouble},         {TypeId::kText},    {TypeId::kUuid},
-                                     {TypeId::kInterval}};
+                                     {TypeId::kInterval},       {TypeId::kBytes},   {TypeId::kTimeOfDay}};
 
 inline std::vector<int64_t> random_integers(std::mt19937_64& random, size_t count) {
   const uint64_t mask = ~uint64_t{0} >> random() % 64;

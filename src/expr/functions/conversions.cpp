@@ -196,6 +196,14 @@ Kernel between_times(const Expr& call) {
   return row_kernel(call, [](LocalTimestamp time, const Zone& zone) { return zone.instant(time); });
 }
 
+Kernel to_time_of_day(const Expr& call) {
+  const Type from = call.args[0].type;
+  if (from == kInterval)
+    return row_kernel(call, [](Interval span) { return floor_modulo(span.micros, kMicrosPerDay); });
+  if (from == kLocalTimestamp) return row_kernel(call, time_of_day);
+  return row_kernel(call, [](Timestamp time, const Zone& zone) { return time_of_day(zone.local(time)); });
+}
+
 Kernel from_jsonb(const Expr& call) {
   const std::string_view wanted = call.type == kBoolean ? "boolean" : "number";
   const auto scalar = [wanted, type = call.type](std::string_view value) {
@@ -244,12 +252,14 @@ Kernel prepare_cast(const Expr& call) {
   if (from == kBoolean && to == kText)
     return row_kernel(call, [](bool value) { return std::string_view(value ? "true" : "false"); });
   if (to == kText) {
-    if (from.layout() == Layout::kString) return relabelling(to);
+    if (from.layout() == Layout::kString && from != kBytes) return relabelling(to);
     return [options = options_of(call)](Operands operands, size_t) {
       return printed(operands[0].column, kText, options);
     };
   }
   if (from == kJsonb) return from_jsonb(call);
+  if (from == kTimeOfDay) return row_kernel(call, [](TimeOfDay time) { return Interval{time.micros}; });
+  if (to == kTimeOfDay) return to_time_of_day(call);
   if (from == kBoolean) return each_slot<uint8_t, int32_t>(to, [](uint8_t value) { return value; });
   if (to == kBoolean) return each_slot<int32_t, uint8_t>(to, [](int32_t value) { return value != 0; });
   return is_time(from) ? between_times(call) : between_numbers(call);
@@ -275,10 +285,11 @@ void define_narrowing(Registry& registry, const std::string& name) {
 
 void add_conversions(Registry& registry) {
   // For ::regclass of a name that is not listed. Drivers name tables of PostgreSQL's that are not kept here.
-  define(registry, "missing relation", [](std::string_view name) -> std::optional<int64_t> {
-    if (name.starts_with("pg_")) return std::nullopt;
-    throw Error(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
-  });
+  define(registry, "missing object",
+         [](std::string_view code, std::string_view kind, std::string_view name) -> std::optional<int64_t> {
+           if (name.starts_with("pg_")) return std::nullopt;
+           throw Error(code, "{} \"{}\" does not exist", kind, name);
+         });
   define_narrowing<int16_t>(registry, "if smallint");
   define_narrowing<int32_t>(registry, "if integer");
   registry.add_generic("fail with", [](const Expr& call) -> Kernel {
@@ -301,6 +312,7 @@ void add_conversions(Registry& registry) {
   });
   registry.add_generic("cast", prepare_cast).can_fail = [](const Expr& call) {
     const Type from = call.args[0].type;
+    if (from == kTimeOfDay || call.type == kTimeOfDay) return from == kText;
     return !widens(from, call.type) && call.type != kText && !(is_fixed(from) && is_float(call.type));
   };
 }

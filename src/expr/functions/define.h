@@ -18,6 +18,10 @@ struct Date {
   int32_t days;
 };
 
+struct TimeOfDay {
+  int64_t micros;
+};
+
 // How a C++ type stands for a SQL type: its id, and its slot if that is not a string.
 template <class T>
 struct Sql;
@@ -39,6 +43,7 @@ template <> struct Sql<double> : Standing<TypeId::kDouble, double> {};
 template <> struct Sql<Date> : Standing<TypeId::kDate, int32_t> {};
 template <> struct Sql<Timestamp> : Standing<TypeId::kTimestamp, int64_t> {};
 template <> struct Sql<LocalTimestamp> : Standing<TypeId::kLocalTimestamp, int64_t> {};
+template <> struct Sql<TimeOfDay> : Standing<TypeId::kTimeOfDay, int64_t> {};
 template <> struct Sql<Interval> : Standing<TypeId::kInterval, Int128> {};
 template <> struct Sql<Decimal> : Standing<TypeId::kNumeric> {};
 // clang-format on

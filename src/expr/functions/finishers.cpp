@@ -6,11 +6,6 @@
 namespace millrace::expr {
 namespace {
 
-struct Sketch {
-  static constexpr TypeId kId = TypeId::kBytes;
-  std::string_view bytes;
-};
-
 std::optional<Decimal> variance(int64_t count, const Decimal& sum, const Decimal& squares, bool sample,
                                 bool root) {
   if (count <= (sample ? 1 : 0)) return std::nullopt;
@@ -24,8 +19,11 @@ std::optional<Decimal> variance(int64_t count, const Decimal& sum, const Decimal
 
 void add_finishers(Registry& registry) {
   define(registry, "variance of", variance);
-  define(registry, "quantile of",
-         [](Sketch sketch, double fraction) { return sketch_quantile(sketch.bytes, fraction); });
+  // It has no signature, so that no statement can give it a bytea for a sketch.
+  registry.add_generic("quantile of", [](const Expr& call) {
+    return row_kernel(
+        call, [](std::string_view sketch, double fraction) { return sketch_quantile(sketch, fraction); });
+  });
   define(registry, "months of", [](Interval value) { return value.months; });
   define(registry, "days of", [](Interval value) { return value.days; });
   define(registry, "micros of", [](Interval value) { return value.micros; });

@@ -7,9 +7,10 @@ namespace millrace::expr {
 const Registry& Registry::instance() {
   static const Registry registry = [] {
     Registry all;
-    for (const auto add : {add_arithmetic, add_comparisons, add_conversions, add_finishers,
-                           add_number_templates, add_time_templates, add_jsonb, add_jsonb_builders, add_maths,
-                           add_text, add_patterns, add_time_arithmetic, add_time_buckets, add_time_fields}) {
+    for (const auto add :
+         {add_arithmetic, add_comparisons, add_conversions, add_finishers, add_number_templates,
+          add_time_templates, add_jsonb, add_jsonb_builders, add_maths, add_text, add_patterns, add_bytea,
+          add_time_arithmetic, add_time_buckets, add_time_fields}) {
       add(all);
     }
     return all;

@@ -70,6 +70,7 @@ class Registry {
 
 // Each is in the file of that name.
 void add_arithmetic(Registry& registry);
+void add_bytea(Registry& registry);
 void add_comparisons(Registry& registry);
 void add_conversions(Registry& registry);
 void add_finishers(Registry& registry);

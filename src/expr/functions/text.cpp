@@ -1,7 +1,5 @@
 // Functions on text. Positions count characters, and case is ASCII's, as under the C collation.
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
-#include <openssl/evp.h>
 
 #include <algorithm>
 
@@ -9,6 +7,7 @@
 #include "expr/functions/text_search.h"
 #include "expr/functions/utf8.h"
 #include "expr/resolve.h"
+#include "format/identifiers.h"
 
 namespace millrace::expr {
 namespace {
@@ -126,16 +125,6 @@ int32_t position(Text text, Text wanted) {
   return at == Text::npos ? 0 : utf8::length(text.substr(0, at)) + 1;
 }
 
-std::string md5(Text text) {
-  std::array<unsigned char, 16> digest{};
-  // With EVP_md5(), every call would look the algorithm up under a lock.
-  static const EVP_MD* const kMd5 = EVP_MD_fetch(nullptr, "MD5", nullptr);
-  if (!kMd5 || EVP_Digest(text.data(), text.size(), digest.data(), nullptr, kMd5, nullptr) != 1) {
-    throw Error(sqlstate::kUnsupported, "this system's OpenSSL does not offer MD5");
-  }
-  return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), digest.size()});
-}
-
 std::string character(int32_t code) {
   if (code < 0) throw Error(sqlstate::kInvalidParameter, "character number must be positive");
   if (code == 0 || code > 0x10ffff || (code >= 0xd800 && code <= 0xdfff)) {
@@ -175,6 +164,16 @@ std::string quote_ident(Text name) {
   const auto is_plain = [](char c) { return absl::ascii_islower(c) || absl::ascii_isdigit(c) || c == '_'; };
   const bool is_name = !name.empty() && !absl::ascii_isdigit(name[0]) && std::ranges::all_of(name, is_plain);
   return is_name && !kKeywords.contains(fmt::format(" {} ", name)) ? std::string(name) : enclose(name, '"');
+}
+
+// The one spelling of a name such as `Grid."load"`, without its database.
+std::string quoted_parts(Text name) {
+  std::optional<std::vector<std::string>> parts = format::parse_identifiers(name, '.');
+  if (!parts || parts->empty()) throw Error("42602", "invalid name syntax");
+  if (parts->size() == 3 && parts->front() == "millrace") parts->erase(parts->begin());
+  std::string text;
+  for (const std::string& part : *parts) text += (text.empty() ? "" : ".") + quote_ident(part);
+  return text;
 }
 
 std::string quote_literal(Text text) {
@@ -251,8 +250,8 @@ void add_text(Registry& registry) {
   define(registry, "chr", character);
   define(registry, "to_hex", [](int32_t value) { return fmt::format("{:x}", static_cast<uint32_t>(value)); });
   define(registry, "to_hex", [](int64_t value) { return fmt::format("{:x}", static_cast<uint64_t>(value)); });
-  define(registry, "md5", md5);
   define(registry, "quote_ident", quote_ident);
+  define(registry, "quoted parts", quoted_parts);
   define(registry, "quote_literal", quote_literal);
 
   registry.add_alias("char_length", "length");

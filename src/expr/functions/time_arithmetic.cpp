@@ -1,4 +1,4 @@
-// Adding, subtracting and making dates, timestamps and intervals.
+// Adding, subtracting and making dates, times of day, timestamps and intervals.
 #include "expr/functions/calendar.h"
 #include "expr/functions/time_steps.h"
 #include "expr/resolve.h"
@@ -110,14 +110,29 @@ Date make_date(int32_t year, int32_t month, int32_t day) {
   return date_of(made);
 }
 
-LocalTimestamp make_timestamp(int32_t year, int32_t month, int32_t day, int32_t hour, int32_t minute,
-                              double second) {
+TimeOfDay make_time(int32_t hour, int32_t minute, double second) {
   const double time = (hour * 60.0 + minute) * kMicrosPerMinute + std::rint(second * 1e6);
   if (hour < 0 || minute < 0 || minute >= 60 || !(second >= 0 && second <= 60) || time > kMicrosPerDay) {
     throw Error(errors::kDatetimeOverflow, "time field value out of range: {}:{:02}:{:02}", hour, minute,
                 second);
   }
-  return checked_local(Int128{micros(midnight(make_date(year, month, day)))} + static_cast<int64_t>(time));
+  return {static_cast<int64_t>(time)};
+}
+
+LocalTimestamp on_date(Date date, TimeOfDay time) {
+  return checked_local(Int128{micros(midnight(date))} + time.micros);
+}
+
+LocalTimestamp make_timestamp(int32_t year, int32_t month, int32_t day, int32_t hour, int32_t minute,
+                              double second) {
+  const TimeOfDay time = make_time(hour, minute, second);
+  return on_date(make_date(year, month, day), time);
+}
+
+// It goes round the clock, so an interval's days and months change nothing.
+template <int kSign>
+TimeOfDay add_to_clock(TimeOfDay time, Interval span) {
+  return {floor_modulo(time.micros + kSign * (span.micros % kMicrosPerDay), kMicrosPerDay)};
 }
 
 Timestamp from_epoch_seconds(double seconds) {
@@ -163,6 +178,11 @@ void add_operators(Registry& registry) {
   define(registry, "-", [](Date a, Date b) { return a.days - b.days; }).never_fails();
   define_commutative(registry, "+", [](Date date, Interval span) { return add_local(midnight(date), span); });
   define(registry, "-", [](Date date, Interval span) { return add_local(midnight(date), negative(span)); });
+
+  define_commutative(registry, "+", on_date);
+  define_commutative(registry, "+", add_to_clock<1>);
+  define(registry, "-", add_to_clock<-1>).never_fails();
+  define(registry, "-", [](TimeOfDay a, TimeOfDay b) { return Interval{a.micros - b.micros}; }).never_fails();
 
   define_commutative(registry, "+", add_local);
   define(registry, "-", [](LocalTimestamp time, Interval span) { return add_local(time, negative(span)); });
@@ -220,6 +240,9 @@ void add_zone_conversions(Registry& registry) {
   take_zone_argument(
       define(registry, "timezone", [](const Zone& zone, LocalTimestamp time) { return zone.instant(time); }),
       0);
+  for (const TypeId zone : {TypeId::kText, TypeId::kInterval})
+    define_refusal(registry, "timezone", {zone, TypeId::kTimeOfDay},
+                   "AT TIME ZONE of a time, which gives a timetz,");
   define(registry, "clear timezone", [](const Zone& zone, LocalTimestamp time) {
     format::refuse_unclear_time(absl::FromUnixMicros(micros(time)), zone.rules());
     return zone.instant(time);
@@ -235,6 +258,7 @@ void add_zone_conversions(Registry& registry) {
 void add_constructors(Registry& registry) {
   define(registry, "to_timestamp", from_epoch_seconds);
   define(registry, "make_date", make_date);
+  define(registry, "make_time", make_time);
   define(registry, "make_timestamp", make_timestamp);
   const std::vector fields =
       define(registry, "make_timestamptz",

@@ -200,6 +200,12 @@ int64_t local_field(Field field, LocalTimestamp time) {
   return field.part < kDay ? clock_field(field, time_of_day(time)) : date_field(field, date_of(time));
 }
 
+int64_t time_field(Field field, TimeOfDay time) {
+  if (field.part == kEpoch) return time.micros;
+  if (field.part >= kDay) field.refuse(kTimeOfDay);
+  return clock_field(field, time.micros);
+}
+
 int64_t zoned_field(Field field, Timestamp time, const SessionZone& zone) {
   switch (field.part) {
     case kEpoch:
@@ -277,6 +283,7 @@ void add_time_fields(Registry& registry) {
 
   define(registry, "extract", date_field).refine = refine_extract;
   define(registry, "extract", local_field).refine = refine_extract;
+  define(registry, "extract", time_field).refine = refine_extract;
   define(registry, "extract", zoned_field).refine = refine_extract;
   define(registry, "extract", interval_field).refine = refine_extract;
 
@@ -285,6 +292,8 @@ void add_time_fields(Registry& registry) {
   define(registry, "date_part", [](Field field, Timestamp time, const SessionZone& zone) {
     return as_double(field, zoned_field(field, time, zone));
   });
+  define(registry, "date_part",
+         [](Field field, TimeOfDay time) { return as_double(field, time_field(field, time)); });
   define(registry, "date_part", [](Field field, Interval value) {
     return field.part == kEpoch ? seconds_in(value) : as_double(field, interval_field(field, value));
   });

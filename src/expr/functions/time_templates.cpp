@@ -215,7 +215,10 @@ std::optional<std::string> print_interval(Interval value, const TimeTemplate& pa
                           keyword.starts_with("HH") || keyword.starts_with("SS") || keyword.starts_with("FF");
     return of_clock ? numeric_field(keyword, {{}, value.micros}) : std::nullopt;
   };
-  return print(pattern, number_of, [](const TimeTemplate::Item& item) -> Text { refuse(item.written); });
+  return print(pattern, number_of, [&](const TimeTemplate::Item& item) {
+    if (item.keyword != "AM" && item.keyword != "PM") refuse(item.written);
+    return text_field(item, {{}, value.micros % kMicrosPerDay});
+  });
 }
 
 bool is_separator(char c) { return absl::ascii_isspace(c) || absl::ascii_ispunct(c); }

@@ -52,9 +52,14 @@ class UnfoldedNode final : public Node {
   NodePtr call_;
 };
 
+// The kernel of IN has the list already, and that may have thousands of values.
+std::span<const Expr> operands_of(const Expr& call) {
+  return std::span(call.args).first(call.is_call("in") ? 1 : call.args.size());
+}
+
 class CallNode final : public Node {
  public:
-  explicit CallNode(const Expr& expr) : Node(expr), args_(compile_all(expr.args)) {
+  explicit CallNode(const Expr& expr) : Node(expr), args_(compile_all(operands_of(expr))) {
     const Overload& overload = Registry::instance().implementation(expr);
     kernel_ = overload.prepare(expr);
     const auto varying = std::ranges::find_if_not(expr.args, &Expr::is_constant);

@@ -1,6 +1,7 @@
 // The storage behind an Accumulator: one cell of some kind for each group.
 #pragma once
 
+#include "column/batch_encoding.h"
 #include "column/flags.h"
 #include "column/runs.h"
 #include "expr/aggregate.h"
@@ -117,14 +118,16 @@ void save_integers(Buffer& out, const std::vector<T>& values) {
     const auto word_of = [word, data = values.data()](size_t i) {
       return static_cast<int64_t>(data[i] >> (64 * word));
     };
-    Column{kBigint, generate<int64_t>(values.size(), word_of)}.encode(out);
+    // A few large groups would otherwise set the width for all.
+    encode_column({kBigint, generate<int64_t>(values.size(), word_of)}, Effort::kThorough, out);
   }
 }
 
+// Their first column has been read.
 template <class T>
-void load_integers(Reader& in, std::vector<T>& values) {
+void load_integers(const Column& first, Reader& in, std::vector<T>& values) {
   for (size_t word = 0; word < kWordsIn<T>; ++word) {
-    const Column column = Column::decode(in);
+    const Column column = word == 0 ? first : Column::decode(in);
     check_saved(column.type == kBigint && (word == 0 || column.size() == values.size()));
     const auto words = column.as<uint64_t>();
     if (word == 0) {
@@ -133,6 +136,11 @@ void load_integers(Reader& in, std::vector<T>& values) {
       for (size_t i = 0; i < words.size(); ++i) values[i] |= static_cast<T>(words[i]) << (64 * word);
     }
   }
+}
+
+template <class T>
+void load_integers(Reader& in, std::vector<T>& values) {
+  load_integers(Column::decode(in), in, values);
 }
 
 // Cells that are each an object with heap_bytes() and a codec.

@@ -26,11 +26,22 @@ void append_numeric(std::string& out, std::string_view text) {
   out.push_back(negative ? '\xff' : '\0');
 }
 
+// A zero byte ends them, so the bytes 0 and 1 are written as 1 1 and 1 2.
+void append_bytea(std::string& out, std::string_view bytes) {
+  for (const char byte : bytes) {
+    const bool is_low = static_cast<uint8_t>(byte) <= 1;
+    if (is_low) out.push_back(1);
+    out.push_back(static_cast<char>(byte + (is_low ? 1 : 0)));
+  }
+  out.push_back('\0');
+}
+
 // Appends bytes that order as the value does, and that no other value's begin with.
 void append_ordered(std::string& out, const Column& column, size_t row) {
   out.push_back(column.is_null(row) ? 1 : 0);
   if (column.is_null(row)) return;
   if (column.type == kNumeric) return append_numeric(out, column.string(row));
+  if (column.type == kBytes) return append_bytea(out, column.string(row));
   if (column.type == kInterval)
     return append_integer(out, interval_span(std::bit_cast<Interval>(column.as<Int128>()[row])));
   with_slot_type(column.type.layout(), [&]<class Slot>(Slot) {

@@ -5,6 +5,8 @@
 #include "expr/group_table.h"
 #include "expr/states/cells.h"
 #include "expr/states/integer_bags.h"
+#include "expr/value_hash.h"
+#include "expr/value_shares.h"
 
 namespace millrace::expr {
 namespace {
@@ -17,6 +19,33 @@ constexpr uint32_t kMoreFollow = uint32_t{1} << 31;
 constexpr size_t kHashedRowsMax = 8192;
 // As many as a batch of their keys can have.
 constexpr size_t kGroupsMax = size_t{1} << 27;
+
+// Leaves out most pairs that came a little earlier, which costs a quarter of sorting them. It gives up if few
+// of the first ones are such.
+template <class Slot>
+Batch without_near_repeats(const Batch& pairs) {
+  constexpr int kBits = 12;
+  constexpr size_t kTrialRows = 2048;
+  const uint32_t* const groups = pairs.columns[0].as<uint32_t>().data();
+  const Slot* const values = pairs.columns[1].as<Slot>().data();
+  // The last row with each hash. Any row will do at first, since it is compared.
+  std::array<uint32_t, 1 << kBits> last{};
+  Rows kept(pairs.rows);
+  size_t count = 1;
+  const auto sift = [&, to = kept.data()](size_t begin, size_t end) {
+    for (size_t row = begin; row < end; ++row) {
+      const uint64_t both = static_cast<uint64_t>(values[row]) + (uint64_t{groups[row]} << 40);
+      const uint32_t earlier = std::exchange(last[both * 0x9e3779b97f4a7c15 >> (64 - kBits)], row);
+      to[count] = row;
+      count += ((values[earlier] ^ values[row]) | (groups[earlier] ^ groups[row])) != 0 ? 1 : 0;
+    }
+  };
+  sift(1, kTrialRows);
+  if (count > kTrialRows / 2) return pairs;
+  sift(kTrialRows, pairs.rows);
+  kept.resize(count);
+  return pairs.take(kept);
+}
 
 // A value counts once for each merge that has brought it, so that a merge can be undone.
 class DistinctIntegers final : public Cells {
@@ -37,8 +66,11 @@ class DistinctIntegers final : public Cells {
     if (!values.nulls.empty())
       pairs = pairs.take(
           rows_where(pairs.rows, [nulls = values.nulls.data()](size_t row) { return nulls[row] == 0; }));
-    if (pairs.rows > kHashedRowsMax)
+    if (pairs.rows > kHashedRowsMax) {
+      pairs = values.type.layout() == Layout::kInt64 ? without_near_repeats<int64_t>(pairs)
+                                                     : without_near_repeats<int32_t>(pairs);
       return bags_.add(IntegerSets::of(pairs.columns[0].as<uint32_t>(), pairs.columns[1]), 1);
+    }
     if (!rows_) rows_.emplace(std::vector{kInteger, type()});
     Rows places;
     rows_->assign_by_runs(pairs, places);
@@ -152,6 +184,27 @@ class DistinctIntegers final : public Cells {
 };
 
 }  // namespace
+
+// Values of other types are saved alike, in one batch.
+void share_saved_values(Reader& in, uint32_t first, uint32_t count, std::span<Buffer> shares) {
+  for (bool has_more = true; has_more;) {
+    const auto head = decode<uint32_t>(in);
+    has_more = (head & kMoreFollow) != 0;
+    const Batch pairs = Batch::decode(in);
+    check_saved(pairs.columns.size() == 2);
+    std::vector<uint64_t> hashes(pairs.rows);
+    mix_value_hashes(pairs.columns[1], hashes);
+    std::vector<Rows> rows(shares.size());
+    for (uint32_t row = 0; row < pairs.rows; ++row) {
+      if (const size_t share = (hashes[row] & (count - 1)) - first; share < rows.size())
+        rows[share].push_back(row);
+    }
+    for (size_t share = 0; share < shares.size(); ++share) {
+      encode(shares[share], head);
+      encode_batch(pairs.take(rows[share]), Effort::kThorough, shares[share]);
+    }
+  }
+}
 
 std::unique_ptr<Cells> make_distinct_integers(const State& state) {
   return std::make_unique<DistinctIntegers>(state);

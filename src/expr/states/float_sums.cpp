@@ -5,14 +5,12 @@
 
 #include "expr/decimal.h"
 #include "expr/errors.h"
-#include "expr/states/cells.h"
+#include "expr/states/saved_sums.h"
 
 namespace millrace::expr {
 namespace {
 
 using Int256 = _BitInt(256);
-
-constexpr int kFractionBits = 72;
 
 // Calls `on_fixed(row, value * 2^72)` for each value for which that is an integer and small enough, and
 // `on_other(row)` for the rest. A NULL's slot is zero, so it needs no test.
@@ -234,11 +232,19 @@ class DyadicSums {
   }
 
   void save(Buffer& out) const {
-    save_integers(out, fixed_);
+    if constexpr (kBits == kFractionBits) {
+      save_sums(out, fixed_);
+    } else {
+      save_integers(out, fixed_);
+    }
     encode(out, spilled_);
   }
   void load(Reader& in) {
-    load_integers(in, fixed_);
+    if constexpr (kBits == kFractionBits) {
+      load_sums(in, fixed_);
+    } else {
+      load_integers(in, fixed_);
+    }
     spilled_ = decode<decltype(spilled_)>(in);
   }
 

@@ -9,7 +9,6 @@ namespace {
 // If one row in a hundred is taken out, one cell in a million loses all three.
 constexpr size_t kPlaces = 3;
 constexpr int64_t kWorst = INT64_MAX;
-constexpr size_t kSiftedRows = 128;
 
 // It has the count of every key up to its bound. The places in use come first, and the others hold the bound.
 struct Podium {
@@ -112,18 +111,22 @@ class RunnersUp final : public Cells {
     const auto slots = inputs.columns[0].as<Slot>();
     const char* const nulls = null_flags(inputs.columns[0]);
     Podium* const cells = cells_.data();
-    // The first loop has no branch on a cell, so its misses of the cache overlap.
-    std::array<uint32_t, kSiftedRows> contenders;
-    for (size_t first = 0; first < slots.size(); first += kSiftedRows) {
-      size_t count = 0;
-      for (size_t row = first, end = std::min(first + kSiftedRows, slots.size()); row < end; ++row) {
-        contenders[count] = row;
-        if (nulls == nullptr || nulls[row] == 0)
-          count += to_key(slots[row]) <= cells[groups[row]].bound() ? 1 : 0;
-      }
-      for (const uint32_t row : std::span(contenders).first(count))
-        cells[groups[row]].add(to_key(slots[row]));
-    }
+    // The first step has no branch on a cell, so its misses of the cache overlap.
+    with_null_test(nulls, [&](auto is_null) {
+      vectorized(
+          [=, inversion = inversion_, slot = slots.data(), count = slots.size(), group = groups.data()] {
+            for (size_t first = 0; first < count; first += kMaskRows) {
+              uint64_t contenders = mask_where(first, count, [=](size_t row) {
+                const bool is_good = to_key(slot[row], inversion) <= cells[group[row]].bound();
+                return is_null(row) ? false : is_good;
+              });
+              for (; contenders != 0; contenders &= contenders - 1) {
+                const size_t row = first + std::countr_zero(contenders);
+                cells[group[row]].add(to_key(slot[row], inversion));
+              }
+            }
+          });
+    });
   }
 
   // An extreme says nothing of the values behind it, so it is a bound. Its count may be too low, which can
@@ -172,10 +175,11 @@ class RunnersUp final : public Cells {
     }
   }
 
-  int64_t to_key(Slot value) const {
-    if constexpr (std::is_same_v<Slot, double>) return ordered_bits(value) ^ inversion_;
-    return static_cast<int64_t>(value) ^ inversion_;
+  [[gnu::always_inline]] static int64_t to_key(Slot value, int64_t inversion) {
+    if constexpr (std::is_same_v<Slot, double>) return ordered_bits(value) ^ inversion;
+    return static_cast<int64_t>(value) ^ inversion;
   }
+  int64_t to_key(Slot value) const { return to_key(value, inversion_); }
 
   Slot from_key(int64_t key) const {
     if constexpr (std::is_same_v<Slot, double>) return std::bit_cast<double>(ordered_bits(key ^ inversion_));
@@ -220,7 +224,9 @@ std::optional<State> runners_up_of(const State& extreme) {
   return state;
 }
 
-bool is_runners_up(const State& state) { return is_extreme(state) && state.inputs.size() == 2; }
+bool is_runners_up(const State& state) {
+  return is_extreme(state) && state.inputs.size() == 2 && state.type().layout() != Layout::kString;
+}
 
 std::unique_ptr<Cells> make_runners_up(const State& state) {
   if (state.type().layout() == Layout::kDouble) return std::make_unique<RunnersUp<double>>(state);

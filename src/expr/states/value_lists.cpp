@@ -196,7 +196,7 @@ class Strings final : public ValueLists {
     const Batch all = pairs();
     const Rows sorted = sorted_rows(all, order_);
     const RowSpan groups = group_ids(all);
-    ColumnBuilder out(kText);
+    ColumnBuilder out(all.columns[kValue].type);
     std::string joined;
     for (size_t group = 0, next = 0; group < size(); ++group) {
       const size_t first = next;

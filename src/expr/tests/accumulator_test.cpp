@@ -1,6 +1,6 @@
 #include "expr/accumulator.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <random>
@@ -42,6 +42,39 @@ TEST(FloatSums, SurviveOverflowOfTheFixedPointPart) {
   std::string values = "1e15";
   for (int i = 1; i < 100; ++i) values += ",1e15";
   EXPECT_EQ(result_of("sum({" + values + "}::float8)"), "1e+17");
+}
+
+TEST(FloatSums, AreSavedExactlyAndSmallIfTheyAreOfDecimals) {
+  constexpr uint32_t kGroups = 1000;
+  const State state{State::Kind::kSum, {column(0, kDouble)}};
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed): the test must repeat.
+  const auto bytes_of_a_sum = [&](auto draw) {
+    ColumnBuilder values(kDouble);
+    Rows groups;
+    for (uint32_t row = 0; row < 3 * kGroups; ++row) {
+      values.add(static_cast<double>(draw()));
+      groups.push_back(random() % kGroups);
+    }
+    Accumulator sums(state);
+    sums.grow(kGroups);
+    sums.add({{values.view()}, groups.size()}, groups);
+    Buffer saved;
+    sums.save(saved);
+    const size_t bytes = saved.size();
+    Reader in(saved.share());
+    Accumulator loaded(state);
+    loaded.load(in);
+    // Unlike a comparison of the rounded sums, this shows every bit.
+    loaded.subtract(sums);
+    EXPECT_THAT(loaded.finish().as<double>(), testing::Each(0.0));
+    return bytes / kGroups;
+  };
+  EXPECT_LE(bytes_of_a_sum([&] { return static_cast<double>(2200 + random() % 200) / 10; }), 3);
+  EXPECT_LE(bytes_of_a_sum([&] { return (static_cast<double>(random() % 20'000) - 10'000) / 1000; }), 5);
+  EXPECT_LE(bytes_of_a_sum([&] { return std::uniform_real_distribution(1.0, 2.0)(random); }), 7);
+  bytes_of_a_sum(
+      [&] { return std::ldexp(static_cast<int32_t>(random()), static_cast<int>(random() % 90) - 72); });
+  bytes_of_a_sum([&] { return random() % 100 == 0 ? -1e15 : 0.1; });
 }
 
 TEST(Variance, LosesNothingToCancellation) {

@@ -29,6 +29,8 @@ VALUES = {
     'timestamp': '2027-03-28 02:30|2027-10-31 02:30|2027-01-31 23:59:59.999999|1969-07-20 20:17:40.5',
     'timestamptz': '2027-03-27 02:30+01|2027-03-28 01:00Z|2027-10-31 00:30Z|2027-10-31 01:30Z'
                    '|2024-12-30 12:00:01.25Z|1960-02-29 00:00Z|2000-12-31 23:00Z',
+    'time': '00:00|24:00|23:59:59.999999|12:00|06:30:15.25|00:00:00.000001',
+    'bytea': r'\x|\x00|\xff00|\x0000ff|ab|abc|\x5c27|\xc3a4|\x80|banana',
     'interval': '0|1 day|24 hours|1 mon|30 days|-1 year -5 mons|15 min|1 day -01:00:00.5'
                 '|100 years 45 days 30:00',
     'jsonb': '1|1.0|2.5|null|true|"a"|"x\\ty\\"é"|[]|{}|[1, "a", [2, 3], {"a": 1}]|{"a": 1}|["a"]|[[2]]'
@@ -38,14 +40,14 @@ FIXED = ['int2', 'int', 'int8', 'numeric(9,3)', 'numeric(30,10)']
 CLASSES = {
     'any': list(VALUES),
     'ordered': [name for name in VALUES if name != 'jsonb'],
-    # Of 1.0 and 1.00, PostgreSQL's min() gives whichever it sees last.
-    'one_spelling': [name for name in VALUES if name not in ('numeric', 'interval')],
+    # Of 1.0 and 1.00, PostgreSQL's min() gives whichever it sees last. It has none for bytea.
+    'one_spelling': [name for name in VALUES if name not in ('numeric', 'interval', 'bytea')],
     'integer': FIXED[:3],
     'fixed': FIXED,  # Likewise, DISTINCT keeps whichever it sorts first.
     'exact': FIXED + ['numeric'],
     'number': FIXED + ['numeric', 'real', 'float8'],
-    'time': ['date', 'timestamp', 'timestamptz'],
-    'temporal': ['date', 'timestamp', 'timestamptz', 'interval'],
+    'dated': ['date', 'timestamp', 'timestamptz'],
+    'temporal': ['date', 'timestamp', 'timestamptz', 'time', 'interval'],
 }
 WORDS = {
     'small': '0|1|2|3|5|-1|-2|10',
@@ -71,7 +73,7 @@ FORMS = """
 <integer> {&|#|<<|>>} <small>; <integer> {&|#} <integer>; ~ <integer>; {gcd|lcm}(<int8>, <integer>)
 <number> <comparison> <number>; <ordered> <comparison> <ordered>; <decimal> <comparison> <number>
 [number] <comparison> <decimal>; [ordered] <comparison> <same>; [ordered] <comparison> [same]
-<time> <comparison> <time>
+<dated> <comparison> <dated>
 <jsonb> {=|<>} <jsonb>; <number> <comparison> '1'; [exact] / <decimal> <comparison> <decimal>
 [number] in (<small>, <decimal>, 1); [ordered] in (<same>, <same>, NULL); <number> in (<number>, 1, 2)
 [number] in ({[number]|<number>}, <decimal>, 2)
@@ -83,7 +85,7 @@ nullif([number], <number>); nullif([ordered], <same>); {greatest|least}([ordered
 {greatest|least}([number], <small>)
 <any>::{int2|int|int8|numeric|float8|real|bool|text|date|timestamp|timestamptz}
 [number]::{int2|int|int8|numeric|numeric(5,2)|numeric(20,0)|numeric(38,20)|real|float8}; [any]::text
-<time>::{date|timestamp|timestamptz}; <jsonb>::{int|numeric|float8|bool|numeric(5,1)}
+<dated>::{date|timestamp|timestamptz}; <jsonb>::{int|numeric|float8|bool|numeric(5,1)}
 {round|trunc|floor|ceil|sign}([number]); {round|trunc}(<exact>, <small>); {div|mod}(<exact>, <exact>)
 {sqrt|ln|log|exp}(<number>); {sqrt|ln|log|exp}(<numeric>); power(<number>, <small>); <exact> ^ <decimal>
 log(<numeric>, <numeric>); {sin|acos|cbrt|degrees|tanh}(<float8>); {scale|trim_scale}(<numeric>)
@@ -98,17 +100,30 @@ split_part(<text>, {'a'|' '|''|'an'}, <small>); chr({65|228|26085|128512|0}); to
 [text] {~~|~~*|!~~} <like>; [text] ~~ <text>; <text> ~~ like_escape('a!%b', '!'); [text] {~|~*|!~} <regex>
 substring(<text>, <regex>); regexp_replace(<text>, <regex>, {'-'|'<\\1\\&>'}{|, 'g'|, 'gi'})
 regexp_count(<text>, <regex>)
-<temporal> {+|-} <temporal>; <time> {+|-} <interval>; <date> {+|-} <int>; <time> {+|-} {'1 day'|NULL}
-<interval> {*|/} {<decimal>|<small>|7}; justify_{days|hours|interval}(<interval>); age(<time>, <time>)
+<temporal> {+|-} <temporal>; <dated> {+|-} <interval>; <date> {+|-} <int>; <dated> {+|-} {'1 day'|NULL}
+<interval> {*|/} {<decimal>|<small>|7}; justify_{days|hours|interval}(<interval>); age(<dated>, <dated>)
 date_trunc('<unit>', [temporal]); date_trunc('<unit>', <timestamptz>, <zone>)
-date_bin(<interval>, <time>, <time>)
-extract({<unit>|<field>} from [temporal]); date_part('{<unit>|<field>}', <temporal>); timezone(<zone>, <time>)
+date_bin(<interval>, <dated>, <dated>)
+extract({<unit>|<field>} from [temporal]); date_part('{<unit>|<field>}', <temporal>)
+timezone(<zone>, <dated>)
 to_timestamp({1.5|1798761600.123456|-1e9}); make_date(2024, <small>, {29|30})
 make_timestamptz(2027, 3, 28, <small>, 30, 1.5)
-to_char(<time>, <picture>); to_char({<exact>|<decimal>|<decimal>::float8}, <digits>)
+to_char(<dated>, <picture>); to_char({<exact>|<decimal>|<decimal>::float8}, <digits>)
 to_timestamp({'2027-03-28 02:30:15.5'|'2027/3/8'|'2027-13-01'|'x'}, 'YYYY-MM-DD HH24:MI:SS.MS')
 to_timestamp('05 jan 27 {1|12|13}:02 {AM|pm} {+05|-03}', 'DD Mon YY HH12:MI AM TZH')
 to_date('2027{0131|0229}', 'YYYYMMDD')
+[time] {+|-} <temporal>; <temporal> {+|-} [time]; <time> {+|-} {'1 hour'|NULL}; <time> {*|/} <small>; - <time>
+<temporal> <comparison> [time]; [temporal]::time; [time]::{interval|timestamp|date}; <any>::{time|bytea}
+{coalesce|greatest}({<time>|<bytea>}, <any>); make_time(<small>, <small>, {0|59.9999999|60|61})
+make_time(24, 0, <small>)
+extract({<unit>|<field>} from [time]); date_part('{<unit>|<field>}', [time]); to_char(<time>, 'HH12:MI AM')
+{sum|avg|min|max}([time]); to_jsonb({<time>|<bytea>})
+[bytea] ¦¦ {<bytea>|<text>|'a'|NULL}; {length|octet_length|md5|sha224|sha256|sha384|sha512}([bytea])
+{substr|substring}([bytea], <small>{|, 1|, -1|, 2147483647}); {btrim|ltrim|rtrim}([bytea], <bytea>)
+get_{byte|bit}(<bytea>, <small>); set_byte(<bytea>, <small>, <int>)
+encode([bytea], '{hex|base64|escape|HEX|none}')
+decode({<text>|'YQ=='|'61 62'|'\\001'}, '{hex|base64|escape}')
+convert_from(<bytea>, '{UTF8|utf-8}'); convert_to([text], 'UTF8')
 <jsonb> {->|->>|?|-} <key>; <jsonb> {->|->>} <small>; <jsonb> {#>|#>>|?¦|?&} <path>
 <jsonb> {@>|<@|¦¦} <jsonb>
 jsonb_{typeof|array_length}(<jsonb>)
@@ -119,7 +134,7 @@ sum([exact]) filter (where [bool])
 {sum|avg}(case when [bool] then [exact] else <decimal> end); sum(coalesce([exact], 0))
 avg([exact]) <comparison> <decimal>
 percentile_cont({0|0.5|0.9|1|2}) within group (order by [exact]{| desc})
-percentile_disc({0|0.5|0.9|1}) within group (order by {[integer]|[text]|[time]}{| desc})
+percentile_disc({0|0.5|0.9|1}) within group (order by {[integer]|[text]|[dated]}{| desc})
 """
 ROWS = 6
 

@@ -69,6 +69,8 @@ class Parser {
                                                        {"timestamp", kLocalTimestamp},
                                                        {"jsonb", kJsonb},
                                                        {"date", kDate},
+                                                       {"time", kTimeOfDay},
+                                                       {"bytea", kBytes},
                                                        {"interval", kInterval}};
     int precision = 0;
     int scale = 0;

@@ -4,12 +4,14 @@
 #include <gmock/gmock.h>
 
 #include "column/builder.h"
+#include "column/dropped.h"
 #include "column/frame_writer.h"
 #include "consensus/protocol.h"
 #include "feed/edit.h"
 #include "feed/relay.h"
 #include "lsm/rows/keys.h"
 #include "partition/clock/client.h"
+#include "partition/clock/holds.h"
 #include "partition/host/host.h"
 #include "partition/replica/aside.h"
 #include "sim_runtime/world.h"
@@ -341,6 +343,79 @@ TEST_F(FeedTest, AWriteThatWasAnsweredJustBeforeItsNodeDiedIsNamedInNoFinal) {
   EXPECT_THAT(clock().marks.absences, testing::IsEmpty());
 }
 
+class ADroppedColumn : public FeedTest {
+ protected:
+  ADroppedColumn() {
+    partition::TableDef table = *table_;
+    table.schema[2] = as_dropped(table.schema[2]);
+    ++table.epoch;
+    ++table.version;
+    table_ = std::make_shared<partition::TableDef>(table);
+  }
+
+  void tell_nodes() {
+    for (const auto& [node, host] : hosts_) host->update(table_);
+    world_.run(await_level(*router_, table_->id, {.epoch = table_->epoch}, 10s));
+  }
+
+  partition::TablePtr before_ = table_;
+};
+
+TEST_F(ADroppedColumn, ALeaderThatHasNotHeardOfItJudgesNoResend) {
+  const Batch record = batch_of(*before_, {{1, 10}});
+  const auto write = [&](const partition::TablePtr& table, const Batch& rows) {
+    Request request = client_->begin(table, "");
+    return world_.run(request.write(rows, 8s));
+  };
+  const partition::TablePtr after = std::exchange(table_, before_);
+  write(before_, record);
+  table_ = after;
+  const Batch without = without_dropped_values(record, table_->schema);
+  EXPECT_THAT(write(table_, without), ElementsAre(kUnacknowledged));
+  tell_nodes();
+  EXPECT_THAT(write(table_, without), ElementsAre(kDuplicate));
+}
+
+TEST_F(ADroppedColumn, OnlyASenderThatIsSureOfItsPositionsGoesOn) {
+  tell_nodes();
+  const auto write = [&](bool doubts) {
+    Request request = client_->begin(before_, "", {.authorise = [] {}, .doubts_positions = doubts});
+    return world_.run(request.write(batch_of(*before_, {{1, 10}}), 8s));
+  };
+  EXPECT_THROW(write(true), Error);
+  EXPECT_THAT(write(false), ElementsAre(kSaved));
+}
+
+// The first try is stored with the value in the old column, and its answer is lost.
+TEST_F(ADroppedColumn, ARetryIsNoConflictWithItsOwnFirstTryOnceANewColumnHasTheName) {
+  partition::TableDef after = *std::exchange(table_, before_);
+  after.schema.push_back(before_->schema[2]);
+  write({{1, 5}});
+  Request request = client_->begin(before_, "north", {.named_fields = format::Options{}});
+  world_.run(request.write(batch_of(*before_, {{1, 6}}), 4s));
+  for (const Address& node : table_->clock) world_.cut(node, client_machine_->address());
+  std::optional<std::string> refusal;
+  const auto load = [&] -> Task<> {
+    try {
+      co_await request.write(batch_of(*before_, {{1, 10, 7}}), 20s);
+      refusal = "";
+    } catch (const Error& error) {
+      refusal = error.code();
+    }
+  };
+  TaskScope loading;
+  loading.spawn(load());
+  world_.run_for(200ms);
+  ASSERT_EQ(stored(), 3);
+  table_ = std::make_shared<partition::TableDef>(after);
+  for (const auto& [node, host] : hosts_) host->update(table_);
+  world_.run_for(3s);
+  world_.heal();
+  ASSERT_TRUE(world_.run_until([&] { return refusal.has_value(); }));
+  EXPECT_EQ(refusal, sqlstate::kUnavailable);
+  EXPECT_THAT(aside_texts(table_->schema.size()), testing::IsEmpty());
+}
+
 class AClockOnOtherNodes : public FeedTest {
  protected:
   AClockOnOtherNodes() : FeedTest({"d:1", "e:1", "f:1"}) {
@@ -398,6 +473,71 @@ TEST_F(AClockOnOtherNodes, AClientsWriteIsAnnouncedThroughANode) {
   world_.run(request.finish({Progress::Kind::kUnchanged}));
   world_.run_for(2s);
   EXPECT_EQ(watermark(), at(200));
+}
+
+// The three nodes that a writer asks may be cut off from the clock together with it.
+class AWriterThatNobodyHears : public AClockOnOtherNodes {
+ protected:
+  void cut_from_clock(const Address& node) {
+    for (const Address& other : table_->clock) {
+      world_.cut(node, other);
+      world_.cut(other, node);
+    }
+  }
+
+  void leave_only_partitions() {
+    world_.run(partition::command_clock(*router_, 1, partition::ClockCommand::Seal{at(10)}));
+    cut_from_clock(client_machine_->address());
+    for (const Address node : {"a:1", "b:1", "c:1"}) cut_from_clock(node);
+  }
+
+  partition::ClockState state_progress(int64_t second) {
+    world_.run(beside_clock_.begin(table_, "north").finish({Progress::Kind::kStated, at(second)}));
+    world_.run_for(10s);
+    return world_.run(partition::read_clock(*routers_["d:1"], 1)).marks;
+  }
+
+  Client& beside_clock_ = world_.machine("d:1").emplace<Client>(*routers_["d:1"]);
+};
+
+TEST_F(AWriterThatNobodyHears, IsNamedByItsPartitionAlsoAfterAFailover) {
+  leave_only_partitions();
+  Request request = client_->begin(table_, "");
+  EXPECT_THAT(world_.run(request.write(batch_of(*table_, {{2, 100}}), 8s)), ElementsAre(kSaved));
+  for (const Address node : {"a:1", "b:1", "c:1"}) world_.machine(node).kill();
+  world_.heal();
+  world_.isolate(client_machine_->address());
+  for (const Address node : {"a:1", "b:1", "c:1"}) start(world_.machine(node));
+  const partition::ClockState marks = state_progress(200);
+  EXPECT_EQ(marks.watermark, at(200));
+  EXPECT_THAT(marks.missing_feeds({at(10), at(11)}), ElementsAre(partition::Holds::kWrites));
+  EXPECT_THAT(marks.missing_feeds({at(199), at(200)}), ElementsAre(partition::Holds::kWrites));
+  for (const partition::Snapshot& view : views()) EXPECT_THAT(view.header.unheard, testing::IsEmpty());
+}
+
+TEST_F(AWriterThatNobodyHears, IsNotNamedIfItEndsAndSaysSo) {
+  leave_only_partitions();
+  Request request = client_->begin(table_, "");
+  EXPECT_THAT(world_.run(request.write(batch_of(*table_, {{2, 100}}), 8s)), ElementsAre(kSaved));
+  world_.run(request.finish({Progress::Kind::kUnchanged}));
+  world_.heal();
+  world_.run_for(2s);
+  const partition::ClockState marks = state_progress(200);
+  EXPECT_EQ(marks.watermark, at(200));
+  EXPECT_THAT(marks.absences, testing::IsEmpty());
+}
+
+TEST_F(FeedTest, APartitionThatReachesTheClockSpeaksForAWriterThatDoesNot) {
+  write({{1, 10}}, {Progress::Kind::kStated, at(10)});
+  const Address leader = router_->leader(*table_, partition::kClock);
+  Client& on_leader = world_.machine(leader).emplace<Client>(*routers_[leader]);
+  partition::WriteRows request = request_for(batch_of(*table_, {{2, 100}}), false);
+  request.unheard = {{.sender = 7, .senders_age = 2s}};
+  EXPECT_EQ(refusal(request), "");
+  world_.run(on_leader.begin(table_, "north").finish({Progress::Kind::kStated, at(200)}));
+  EXPECT_EQ(clock().marks.watermark, at(10));
+  world_.run_for(5s);
+  EXPECT_THAT(clock().marks.missing_feeds({at(99), at(100)}), ElementsAre(partition::Holds::kWrites));
 }
 
 TEST_F(AClockOnOtherNodes, NoneWaitsLongIfItHasNoMajority) {

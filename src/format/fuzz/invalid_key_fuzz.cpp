@@ -9,7 +9,8 @@ namespace {
 const Schema kSchema = {{"a", {TypeId::kBigint}},        {"b", {TypeId::kText}},
                         {"c", {TypeId::kNumeric, 9, 3}}, {"d", {TypeId::kTimestamp}},
                         {"e", {TypeId::kDouble}},        {"f", {TypeId::kBoolean}},
-                        {"g", {TypeId::kUuid}},          {"h", {TypeId::kJsonb}}};
+                        {"g", {TypeId::kUuid}},          {"h", {TypeId::kJsonb}},
+                        {"i", {TypeId::kTimeOfDay}},     {"j", {TypeId::kBytes}}};
 
 }  // namespace
 

@@ -12,7 +12,8 @@ const Schema kSchema = {
     {"a", {TypeId::kBigint}},    {"b", {TypeId::kText}},   {"c", {TypeId::kNumeric, 9, 3}},
     {"d", {TypeId::kTimestamp}}, {"e", {TypeId::kDouble}}, {"f", {TypeId::kBoolean}},
     {"g", {TypeId::kUuid}},      {"h", {TypeId::kDate}},   {"i", {TypeId::kNumeric, 30, 2}},
-    {"j", {TypeId::kSmallint}},  {"k", {TypeId::kReal}},   {"x", {TypeId::kJsonb}}};
+    {"j", {TypeId::kSmallint}},  {"k", {TypeId::kReal}},   {"l", {TypeId::kTimeOfDay}},
+    {"m", {TypeId::kBytes}},     {"x", {TypeId::kJsonb}}};
 
 class MemorySpool final : public SpoolFile {
  public:

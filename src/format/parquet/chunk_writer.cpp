@@ -362,6 +362,12 @@ meta::SchemaElement element_of(const Field& field) {
       logical.timestamp.unit.__isset.micros = true;
       converted = Converted::kTimestampMicros;  // The specification asks for it with local times too.
       break;
+    case TypeId::kTimeOfDay:
+      logical.__isset.time = true;
+      logical.time.is_adjusted_to_utc = false;
+      logical.time.unit.__isset.micros = true;
+      converted = Converted::kTimeMicros;
+      break;
     default:
       return element;
   }

@@ -25,7 +25,7 @@ constexpr int kPrecisionMax = 76;  // That of 32 bytes, which is the most that A
 void take_physical(FileField& field, const meta::SchemaElement& element) {
   constexpr std::pair<TypeId, size_t> kTypes[] = {
       {TypeId::kBoolean, 1}, {TypeId::kInteger, 4}, {TypeId::kBigint, 8}, {TypeId::kTimestamp, 12},
-      {TypeId::kReal, 4},    {TypeId::kDouble, 8},  {TypeId::kText, 0},   {TypeId::kText, 0}};
+      {TypeId::kReal, 4},    {TypeId::kDouble, 8},  {TypeId::kBytes, 0},  {TypeId::kBytes, 0}};
   require(element.type >= 0 && element.type < std::ssize(kTypes), "a field has an unknown type");
   field.physical = static_cast<Physical>(element.type);
   std::tie(field.type.id, field.width) = kTypes[element.type];
@@ -51,9 +51,9 @@ void take_decimal(FileField& field, int precision, int scale) {
 
 void take_time(FileField& field, TypeId type, int scale) {
   field.type = {type};
-  field.meaning = type == TypeId::kText ? Meaning::kTimeOfDay : Meaning::kTimestamp;
+  field.meaning = Meaning::kTime;
   field.scale = scale;
-  const bool is_short = type == TypeId::kText && scale == kMillis;
+  const bool is_short = type == TypeId::kTimeOfDay && scale == kMillis;
   if (field.physical != (is_short ? Physical::kInt32 : Physical::kInt64)) field.flaw = kMisfit;
   if (scale == 0) field.flaw = "has an unknown unit of time";
 }
@@ -78,7 +78,9 @@ void take_meaning(FileField& field, const meta::SchemaElement& element) {
     take_time(field, logical.timestamp.is_adjusted_to_utc ? TypeId::kTimestamp : TypeId::kLocalTimestamp,
               scale_of(logical.timestamp.unit));
   } else if (is.time) {
-    take_time(field, TypeId::kText, scale_of(logical.time.unit));
+    take_time(field, TypeId::kTimeOfDay, scale_of(logical.time.unit));
+  } else if (is.text || converted == Converted::kUtf8) {
+    if (field.type.id == TypeId::kBytes) field.type = {TypeId::kText};
   } else if (is.uuid) {
     become({TypeId::kUuid}, Physical::kFixedBytes, 16);
   } else if (is.float16) {
@@ -95,7 +97,7 @@ void take_meaning(FileField& field, const meta::SchemaElement& element) {
   } else if (converted == Converted::kTimestampMillis || converted == Converted::kTimestampMicros) {
     take_time(field, TypeId::kTimestamp, converted == Converted::kTimestampMillis ? kMillis : kMicros);
   } else if (converted == Converted::kTimeMillis || converted == Converted::kTimeMicros) {
-    take_time(field, TypeId::kText, converted == Converted::kTimeMillis ? kMillis : kMicros);
+    take_time(field, TypeId::kTimeOfDay, converted == Converted::kTimeMillis ? kMillis : kMicros);
   } else if (is.integer ? !logical.integer.is_signed
                         : converted == Converted::kUint32 || converted == Converted::kUint64) {
     field.meaning = Meaning::kUnsigned;
@@ -233,12 +235,6 @@ void print_long_decimal(Buffer& out, std::string_view stored, int scale) {
   std::ranges::reverse_copy(digits, out.extend(digits.size()));
 }
 
-void print_time_of_day(Buffer& out, std::string_view stored, int scale) {
-  const int64_t micros =
-      micros_of(stored.size() == 4 ? load<int32_t>(stored.data()) : load<int64_t>(stored.data()), scale);
-  print_interval(out, {.micros = micros});
-}
-
 Column strings_of(const FileField& field, const StoredValues& values) {
   if (field.meaning == Meaning::kAsStored && field.width == 0)
     return {.values = values.slots().share(), .strings = values.strings()};
@@ -247,7 +243,6 @@ Column strings_of(const FileField& field, const StoredValues& values) {
   for_each_value(values, [&](std::string_view stored) {
     text.truncate(0);
     if (field.meaning == Meaning::kDecimal) print_long_decimal(text, stored, field.scale);
-    if (field.meaning == Meaning::kTimeOfDay) print_time_of_day(text, stored, field.scale);
     strings.add_string(field.meaning == Meaning::kAsStored ? stored : text.view());
   });
   return strings.view();
@@ -259,10 +254,12 @@ Bytes slots_of(const FileField& field, const StoredValues& values) {
       return values.slots().share();
     case Physical::kInt32:
       if (field.meaning == Meaning::kUnsigned) return widened<uint32_t, int64_t>(values);
+      if (field.meaning == Meaning::kTime)
+        return slots_of<4>(values, [](const char* at) { return micros_of(load<int32_t>(at), kMillis); });
       return field.meaning == Meaning::kDecimal ? widened<int32_t, int64_t>(values) : values.slots().share();
     case Physical::kInt64:
       if (field.meaning == Meaning::kUnsigned) return widened<uint64_t, Int128>(values);
-      if (field.meaning != Meaning::kTimestamp || field.scale == kMicros) return values.slots().share();
+      if (field.meaning != Meaning::kTime || field.scale == kMicros) return values.slots().share();
       return slots_of<8>(
           values, [scale = field.scale](const char* at) { return micros_of(load<int64_t>(at), scale); });
     case Physical::kInt96:

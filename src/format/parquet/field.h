@@ -12,7 +12,7 @@ class SchemaElement;
 class StoredValues;
 
 struct FileField {
-  enum class Meaning : uint8_t { kAsStored, kUnsigned, kDecimal, kTimestamp, kTimeOfDay, kHalfFloat };
+  enum class Meaning : uint8_t { kAsStored, kUnsigned, kDecimal, kTime, kHalfFloat };
 
   std::string name;
   // Of the columns that it gives. Their values are as the file has them: text need not be UTF-8, nor jsonb

@@ -5,10 +5,12 @@
 
 #include <ranges>
 
+#include "column/dropped.h"
 #include "format/pg_binary.h"
 #include "format/print.h"
 #include "format/readers/invalid_key.h"
 #include "format/readers/json_object.h"
+#include "format/readers/plain_columns.h"
 
 namespace millrace::format {
 
@@ -178,6 +180,12 @@ bool Cells::is_null_word(std::string_view text) const {
   return !words.empty() && std::ranges::find(words, trim(text)) != words.end();
 }
 
+FieldUse Cells::use_of(std::string_view field) {
+  const FieldUse use = names_->use_of(field);
+  has_met_dropped_field_ |= use.is_of_dropped_column;
+  return use;
+}
+
 Error Cells::undeclared_field(std::string_view name) const {
   const Conventions& said = options_.conventions;
   const std::string field = printable(name, 100);
@@ -191,6 +199,7 @@ std::optional<Cells::Lack> Cells::first_lack(std::span<const FieldUse> fields) c
   const auto has = [&](auto use, size_t value) { return std::ranges::count(fields, value, use) > 0; };
   const std::vector<size_t>& sourced = names_->source_columns();
   for (size_t source = 0; source < sourced.size(); ++source) {
+    if (is_dropped(options_.schema[sourced[source]])) continue;
     if (!has(&FieldUse::part, source) && !has(&FieldUse::column, sourced[source]))
       return Lack{"field", said.sources[source].field};
   }
@@ -358,6 +367,8 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     has_used_zone_ = has_used_zone_ || needs_zone(cell, options_.values);
     if (lacks_zone(column) && needs_zone(cell, options_.values)) throw MissingZone(cell);
     out.add(local_times_ ? local_times_->place(cell, time, column != options_.event_time) : time);
+  } else if (type.id == TypeId::kTimeOfDay && options_.syntax < Syntax::kCopyCsv) {
+    out.add(parse_loaded_time_of_day(cell, options_.values.date_order));
   } else {
     // Data frames write whole numbers as 101.0 once their column has a gap.
     if (is_integer(type) && options_.syntax < Syntax::kCopyCsv && cell.ends_with(".0")) cell.remove_suffix(2);
@@ -382,54 +393,6 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
 }
 
 // False if the type has no plain reader.
-bool Cells::read_plain(size_t column, PlainValues& values) const {
-  const Type type = options_.schema[column].type;
-  const CellColumn cells{&cells_[column], width_, rows_};
-  if (is_integer(type)) {
-    const uint64_t greatest = type.id == TypeId::kBigint    ? INT64_MAX
-                              : type.id == TypeId::kInteger ? INT32_MAX
-                                                            : INT16_MAX;
-    read_plain_integers(cells, greatest, values);
-  } else if (type.id == TypeId::kNumeric && type.layout() == Layout::kInt64) {
-    read_plain_numerics(cells, type.precision, type.scale, values);
-  } else if (type.id == TypeId::kDouble) {
-    read_plain_doubles(cells, values);
-  } else if (type.id == TypeId::kTimestamp) {
-    read_plain_timestamps(
-        cells, has_used_zone_ && options_.values.zone == absl::UTCTimeZone() && !lacks_zone(column), values);
-  } else {
-    return false;
-  }
-  return true;
-}
-
-// Each run of plain values is added at once, and the cell that ends it goes the general way.
-template <class Slot>
-void Cells::add_values(size_t column, const PlainValues& plain) {
-  for (size_t row = 0; row < rows_; ++row) {
-    const size_t count = std::min<size_t>(std::countr_zero(plain.unread >> row), rows_ - row);
-    if (count > 0) std::copy_n(&plain.of_row[row], count, builder_[column].extend<Slot>(count));
-    row += count;
-    if (row < rows_) convert_cell(row, column);
-  }
-}
-
-// Likewise, but that cell's string is then known.
-void Cells::add_strings(size_t column, const KnownStrings& known) {
-  const CellColumn cells{&cells_[column], width_, rows_};
-  std::array<uint32_t, kBlockRowsMax> run;
-  for (size_t row = 0; row < cells.rows; ++row) {
-    size_t count = 0;
-    for (; row < cells.rows && cells[row].data() != nullptr; ++row) {
-      const std::optional<uint32_t> code = known.code_of(cells[row]);
-      if (!code) break;
-      run[count++] = *code;
-    }
-    if (count > 0) std::copy_n(run.data(), count, builder_[column].extend<uint32_t>(count));
-    if (row < cells.rows) convert_cell(row, column);
-  }
-}
-
 void Cells::add_typed(size_t column, const Column& values) {
   const size_t first = typed_->first_row + converted_rows_;
   for (size_t row = 0; row < rows_; ++row) {
@@ -445,12 +408,16 @@ void Cells::convert_column(size_t column) {
   if (typed_ != nullptr && typed_->columns[column]) return add_typed(column, *typed_->columns[column]);
   const Type type = options_.schema[column].type;
   std::unique_ptr<KnownStrings>& strings = readers_[column].strings;
+  const auto add_other = [&](size_t row) { convert_cell(row, column); };
   if (options_.syntax != Syntax::kCopyBinary) {
-    if (PlainValues plain; read_plain(column, plain))
-      return type.width() == 4 ? add_values<int32_t>(column, plain) : add_values<int64_t>(column, plain);
+    const CellColumn cells{&cells_[column], width_, rows_};
+    const bool local_is_utc = type.id == TypeId::kTimestamp && has_used_zone_ &&
+                              options_.values.zone == absl::UTCTimeZone() && !lacks_zone(column);
+    if (PlainValues plain; read_plain(cells, type, local_is_utc, plain))
+      return add_plain_values(plain, rows_, builder_[column], add_other);
     if (type.id == TypeId::kText && rows_ == block_rows_ && !strings)
       strings = std::make_unique<KnownStrings>();
-    if (strings) return add_strings(column, *strings);
+    if (strings) return add_known_strings(cells, *strings, builder_[column], add_other);
   }
   for (size_t row = 0; row < rows_; ++row) convert_cell(row, column);
 }
@@ -601,6 +568,7 @@ Records Cells::take() {
 Records Cells::take_converted(Batch batch) {
   records_.batch = std::move(batch);
   records_.need_no_zone = !has_used_zone_;
+  records_.lack_dropped_fields = !has_met_dropped_field_;
   records_.generation = generation_;
   records_.from_csv = options_.syntax == Syntax::kCsv || options_.syntax == Syntax::kParquet;
   return std::exchange(records_, {.first_row = records_.first_row + records_.size()});

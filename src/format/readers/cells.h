@@ -57,6 +57,8 @@ class Cells {
   void take_new_columns();
 
   const FieldNames& names() const { return *names_; }
+  // As FieldNames::use_of(), for a field that the input has.
+  FieldUse use_of(std::string_view field);
   NewFields& new_fields() { return new_fields_; }
   // What it holds from one step to the next.
   size_t remembered_bytes() const {
@@ -206,11 +208,7 @@ class Cells {
   void observe_other_times(size_t row, std::optional<int64_t> event_time);
   Doubt located(size_t row, size_t column, Doubt doubt) const;
   void convert_column(size_t column);
-  bool read_plain(size_t column, PlainValues& values) const;
-  template <class Slot>
-  void add_values(size_t column, const PlainValues& plain);
   void add_typed(size_t column, const Column& values);
-  void add_strings(size_t column, const KnownStrings& known);
   void convert_cell(size_t row, size_t column);
   std::string written_out(std::string_view cell, size_t row, size_t column);
   bool lacks_zone(size_t column) const { return options_.lacks_zone && column == options_.event_time; }
@@ -237,6 +235,7 @@ class Cells {
       local_times_;  // Unless they are read as in PostgreSQL, as a reference table's are.
   std::optional<OrderedTimes> ordered_times_;
   bool has_used_zone_ = false;
+  bool has_met_dropped_field_ = false;
   std::vector<size_t> other_time_columns_;
   OtherTimes other_times_{options_.values, options_.conventions};
   std::vector<Doubt> other_doubts_;

@@ -237,7 +237,7 @@ class CsvSplitter final : public Splitter {
                                   [](std::string_view field) { return field.starts_with(' '); });
     std::set<std::string_view> undeclared;
     for (const std::string_view field : fields_) {
-      const FieldUse use = cells_.names().use_of(field);
+      const FieldUse use = cells_.use_of(field);
       const auto is_alike = [&](const Heading& other) {
         return other.column == use.column && other.part == use.part;
       };
@@ -246,8 +246,8 @@ class CsvSplitter final : public Splitter {
         throw Error(kRepeatedField, "line {}: the header names \"{}\" twice{}", line_, printable(trim(field)),
                     said_.advise("with that line skipped", "header", "NAME,..."));
       }
-      header_.push_back({use, std::string(trim(field)),
-                         use.column && options_.schema[*use.column].type.id == TypeId::kText});
+      header_.push_back(
+          {use, std::string(trim(field)), use.column && takes_blanks(options_.schema[*use.column].type)});
     }
     check_header(raw);
     const auto columns = std::views::iota(size_t{0}, options_.schema.size());

@@ -64,7 +64,7 @@ std::optional<Column> FieldReading::read(const OpenField& field, Type type) cons
   const bool is_cell = is_csv && field.string;
   const bool takes_json = type.id == TypeId::kJsonb && !is_cell;
   std::string text(takes_json ? field.json : field.string.value_or(field.json));
-  const bool is_blank = is_cell && type.id != TypeId::kText && trim(text).empty();
+  const bool is_blank = is_cell && !takes_blanks(type) && trim(text).empty();
   if (is_blank || field.json == "null" || std::ranges::count(null_words, trim(text)) > 0)
     return Column::all_null(type, 1);
   if (may_be_null_word(field)) return std::nullopt;
@@ -81,6 +81,7 @@ std::optional<Column> FieldReading::read(const OpenField& field, Type type) cons
     if (parse_earliest(time.view(), values) < parse_loaded_timestamp(time.view(), values))
       return std::nullopt;
   }
+  if (type.id == TypeId::kTimeOfDay) parse_loaded_time_of_day(Bytes::copy_of(text).view(), values.date_order);
   ColumnBuilder value(type);
   ValueParser(type, values).append(Bytes::copy_of(text).view(), value);
   return value.view();

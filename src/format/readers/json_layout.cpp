@@ -49,7 +49,7 @@ std::optional<JsonLayout::Member> JsonLayout::member_at(std::string_view piece) 
   if (!piece.substr(open).starts_with('"') || !piece.substr(close).starts_with("\":")) return std::nullopt;
   const std::string_view name = piece.substr(open + 1, close - open - 1);
   const std::optional<size_t> column =
-      simdjson::validate_utf8(name) ? cells_.names().use_of(name).column : std::nullopt;
+      simdjson::validate_utf8(name) ? cells_.use_of(name).column : std::nullopt;
   if (!column || options_.schema[*column].type.id == TypeId::kJsonb) return std::nullopt;
   const size_t lead_bytes = close + (piece.substr(close).starts_with("\": ") ? 3 : 2);
   return Member{.lead_bytes = static_cast<uint32_t>(lead_bytes),

@@ -128,8 +128,7 @@ JsonObjectReader::Key* JsonObjectReader::expected_key(const Key& before, std::st
   constexpr size_t kKeptKeyBytesMax = 200;
   auto found = keys_.find(std::string(quoted_tail));
   if (found == keys_.end()) {
-    Key key{cells_.names().use_of(name), std::string(quoted_tail), load_block(quoted_tail.data()),
-            std::string(name)};
+    Key key{cells_.use_of(name), std::string(quoted_tail), load_block(quoted_tail.data()), std::string(name)};
     key.is_number = key.column && is_number(options_.schema[*key.column].type);
     key.is_jsonb = key.column ? options_.schema[*key.column].type.id == TypeId::kJsonb : !key.part;
     if (keys_.size() > options_.schema.size() + kUndeclaredKeysMax || quoted_tail.size() > kKeptKeyBytesMax)

@@ -3,6 +3,7 @@
 #include <simdjson.h>
 
 #include "column/builder.h"
+#include "column/dropped.h"
 #include "column/kernels.h"
 #include "format/parse.h"
 #include "format/print.h"
@@ -116,14 +117,16 @@ MovedFields::Moved MovedFields::move(const Batch& records,
 }
 
 // The open column of `row`, without the fields that `other` has in columns. Those leave `unexplained`.
-std::string MovedFields::unmoved_fields(Row row, Row other, const FieldReading& reading,
+std::string MovedFields::unmoved_fields(Row row, Row other, const std::optional<FieldReading>& reading,
                                         std::vector<size_t>& unexplained, bool& has_moved) const {
   if (row.is_null(open_column_)) return "{";
   const std::string_view text = row.batch.columns[open_column_].string(row.number);
   std::string unmoved = "{";
   const bool is_object = for_each_field(text, [&](const OpenField& field) {
     const std::optional<size_t> column = empty_column_for(field, row);
-    if (column && other.has(*column, schema_[*column].type, field, reading)) {
+    if (reading && !column && names_.use_of(field.name).is_of_dropped_column) {
+      has_moved = true;  // It came before its column did, and a load now ignores it.
+    } else if (column && other.has(*column, schema_[*column].type, field, reading.value_or(FieldReading()))) {
       std::erase(unexplained, *column);
       has_moved = true;
     } else {
@@ -139,14 +142,14 @@ bool MovedFields::same_record(const Batch& a, size_t a_row, const Batch& b, size
   const Row second{b, b_row};
   std::vector<size_t> unexplained;  // The columns that only one has.
   for (size_t column = 0; column < std::max(a.columns.size(), b.columns.size()); ++column) {
-    if (column == open_column_) continue;
+    if (column == open_column_ || (column < schema_.size() && is_dropped(schema_[column]))) continue;
     if (first.is_null(column) != second.is_null(column)) {
       unexplained.push_back(column);
     } else if (!first.is_null(column) && !equal_values(a.columns[column], a_row, b.columns[column], b_row)) {
       return false;
     }
   }
-  const FieldReading load = FieldReading::unpack(reading).value_or(FieldReading());
+  const std::optional<FieldReading> load = FieldReading::unpack(reading);
   bool has_moved = false;
   const std::string of_first = unmoved_fields(first, second, load, unexplained, has_moved);
   const std::string of_second = unmoved_fields(second, first, load, unexplained, has_moved);

@@ -23,8 +23,9 @@ class MovedFields {
 
   size_t open_column() const { return open_column_; }
 
-  // Whether two rows are equal but for fields that one has in the open column and the other in their own. A
-  // column that a batch lacks is NULL there. `reading` is packed, and is of the load that sent one of them.
+  // Whether two rows are equal but for dropped columns, and for fields that one has in the open column and
+  // the other in their own. A column that a batch lacks is NULL there. `reading` is packed, and is of the
+  // load that sent one of them.
   bool same_record(const Batch& a, size_t a_row, const Batch& b, size_t b_row,
                    std::string_view reading) const;
 
@@ -40,7 +41,7 @@ class MovedFields {
   struct Row;
 
   std::optional<size_t> empty_column_for(const OpenField& field, Row row) const;
-  std::string unmoved_fields(Row row, Row other, const FieldReading& reading,
+  std::string unmoved_fields(Row row, Row other, const std::optional<FieldReading>& reading,
                              std::vector<size_t>& unexplained, bool& has_moved) const;
 
   Schema schema_;

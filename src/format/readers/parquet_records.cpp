@@ -1,5 +1,6 @@
 #include "format/readers/parquet_records.h"
 
+#include "format/bytea.h"
 #include "format/print.h"
 #include "format/readers/json_object.h"
 #include "format/readers/typed_values.h"
@@ -8,6 +9,9 @@ namespace millrace::format {
 namespace {
 
 bool has_strings(const Column& column) { return column.type.layout() == Layout::kString; }
+
+// Whether its strings are the text of its values.
+bool is_spelled_out(const Column& column) { return has_strings(column) && column.type.id != TypeId::kBytes; }
 
 size_t longest_string(const Column& column) {
   size_t longest = 0;
@@ -62,14 +66,18 @@ void ParquetRecords::match_fields() {
   std::vector<FieldUse> uses;
   std::vector<size_t> selected;
   for (const parquet::FileField& field : fields) {
-    FieldUse& use = uses.emplace_back(cells_.names().use_of(field.name));
+    FieldUse& use = uses.emplace_back(cells_.use_of(field.name));
     use.ignored |= use.is_undeclared() && options_.picks_fields;
     if (use.ignored) continue;
     selected.push_back(uses.size() - 1);
     const bool is_observed = cells_.ordered_times() != nullptr && use.column &&
                              (options_.schema[*use.column].type.id == TypeId::kTimestamp ||
                               std::ranges::count(options_.key, *use.column) > 0);
-    inputs_.push_back({use, field.name, ValueWriter(field.type, Style::kJson), is_observed});
+    // Many programs write text without saying that it is. So bytes are text, except for a bytea column.
+    const bool is_text =
+        field.type.id == TypeId::kBytes && !(use.column && options_.schema[*use.column].type == field.type);
+    const Type type = is_text ? Type{TypeId::kText} : field.type;
+    inputs_.push_back({use, field.name, type, ValueWriter(type, Style::kJson), is_observed});
   }
   check_fields(uses);
   if (selected.empty()) throw Error(kBadRecord, "the file has no field to load");
@@ -150,7 +158,8 @@ void ParquetRecords::convert_batch() {
   size_t longest_record = 0;
   for (size_t index = 0; index < inputs_.size(); ++index) {
     const Input& input = inputs_[index];
-    const Column& values = batch_.columns[index];
+    Column& values = batch_.columns[index];
+    values.type = input.type;
     longest_record += longest_string(values) + (input.column ? 0 : input.name.size());
     std::optional<TypedValues> typed;
     if (input.column && !has_null_word(index)) typed = convert_typed(values, options_, *input.column);
@@ -217,9 +226,9 @@ void ParquetRecords::add_field(size_t index, size_t row, std::span<std::string_v
     std::string_view& cell = record[*input.column] = {};
     if (is_null || (typed && !typed->is_null(row) && !input.is_observed)) return;
     const TypeId to = options_.schema[*input.column].type.id;
-    if (!has_strings(values)) {
+    if (!is_spelled_out(values)) {
       cell = cells_.keep(to == TypeId::kJsonb ? json_of(index, row) : text_of(index, row));
-    } else if (const std::string_view text = values.string(row); to == TypeId::kText || !trim(text).empty()) {
+    } else if (const std::string_view text = values.string(row); takes_blanks({to}) || !trim(text).empty()) {
       cell = text.empty() ? cells_.keep(text) : text;
     }
   } else if (input.part) {
@@ -248,7 +257,13 @@ std::string_view ParquetRecords::json_of(size_t input, size_t row) {
 }
 
 std::string_view ParquetRecords::text_of(size_t input, size_t row) {
-  if (has_strings(batch_.columns[input])) return batch_.columns[input].string(row);
+  const Column& values = batch_.columns[input];
+  if (is_spelled_out(values)) return values.string(row);
+  if (has_strings(values)) {
+    value_.truncate(0);
+    value_.append(print_bytea(values.string(row)));
+    return value_.view();
+  }
   const std::string_view json = json_of(input, row);
   return json.starts_with('"') ? json.substr(1, json.size() - 2) : json;
 }
@@ -263,7 +278,7 @@ std::string_view ParquetRecords::describe(size_t row) {
     description_.put(description_.empty() ? '{' : ',');
     print_json_string(description_, inputs_[input].name);
     description_.put(':');
-    if (has_strings(values) && values.type.id != TypeId::kNumeric && !values.is_null(row)) {
+    if (is_spelled_out(values) && values.type.id != TypeId::kNumeric && !values.is_null(row)) {
       print_json_string(description_, values.string(row).substr(0, kRecordBytesMax));
     } else {
       description_.append(json_of(input, row));

@@ -28,6 +28,7 @@ class ParquetRecords {
   // A field that is read, in the order of a batch's columns.
   struct Input : FieldUse {
     std::string name;
+    Type type;  // That its values are taken to have.
     ValueWriter json;
     bool is_observed = false;  // Whether the order of the rows needs its text.
   };

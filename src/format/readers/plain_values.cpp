@@ -154,6 +154,27 @@ void read_numbers(CellColumn cells, PlainValues& out, auto value_of) {
   if constexpr (kPoint == Point::kNone) read_numbers_in<kPoint, 3>(cells, out, value_of);
 }
 
+constexpr uint64_t kMidnight = 0x30303a30303a3030;  // "00:00:00"
+
+// Microseconds since midnight, from "HH:MM:SS" and the word after it, which has any point and fraction.
+[[gnu::always_inline]] inline Value clock_in(uint64_t whole, uint64_t after, int64_t fraction_bytes) {
+  constexpr uint64_t kColons = 0x0000ff0000ff0000;
+  const uint64_t clock = whole ^ kMidnight;
+  const uint64_t pairs = pairs_in(clock);
+  const uint64_t hour = pairs & 0xff;
+  const uint64_t minute = pairs >> 24 & 0xff;
+  const uint64_t second = pairs >> 48 & 0xff;
+  // As eight digits, of which the first two are zero.
+  const uint64_t fraction = ((after ^ (kZeros << 8 | '.')) & low_bytes(fraction_bytes)) << 8;
+
+  bool plain = are_digits(clock) && (clock & kColons) == 0;
+  plain &= (hour < 24) & (minute < 60) & (second < 60);
+  plain &= (static_cast<uint64_t>(fraction_bytes) < 8) & (fraction_bytes != 1);
+  plain &= are_digits(fraction) && (fraction & 0xff00) == 0;
+  return {static_cast<int64_t>((hour * 3600 + minute * 60 + second) * 1'000'000 + number_in(fraction)),
+          plain};
+}
+
 // What the timestamps of one day and zone have in common.
 class Day {
  public:
@@ -185,26 +206,12 @@ class Day {
   }
 
   [[gnu::always_inline]] Value time_at(const Texts<kWords>& texts, size_t row) const {
-    constexpr uint64_t kMidnight = 0x30303a30303a3030;  // "00:00:00"
-    constexpr uint64_t kColons = 0x0000ff0000ff0000;
-    const uint64_t clock = texts.words[kClock][row] ^ kMidnight;
-    const uint64_t pairs = pairs_in(clock);
-    const uint64_t hour = pairs & 0xff;
-    const uint64_t minute = pairs >> 24 & 0xff;
-    const uint64_t second = pairs >> 48 & 0xff;
-    // As eight digits, of which the first two are zero.
-    const int64_t fraction_bytes = texts.sizes[row] - zone_bytes_ - kSecondsEnd;
-    const uint64_t fraction =
-        ((texts.words[kFraction][row] ^ (kZeros << 8 | '.')) & low_bytes(fraction_bytes)) << 8;
-
+    const Value clock = clock_in(texts.words[kClock][row], texts.words[kFraction][row],
+                                 texts.sizes[row] - zone_bytes_ - kSecondsEnd);
     bool plain = (texts.words[kDateHead][row] == date_.first) & (texts.words[kDateTail][row] == date_.second);
     plain &= (texts.words[kZone][row] & low_bytes(zone_bytes_)) == zone_;
-    plain &= are_digits(clock) && (clock & kColons) == 0;
-    plain &= (hour < 24) & (minute < 60) & (second < 60);
-    plain &= (static_cast<uint64_t>(fraction_bytes) < 8) & (fraction_bytes != 1);
-    plain &= are_digits(fraction) && (fraction & 0xff00) == 0;
-    const uint64_t micros = (hour * 3600 + minute * 60 + second) * 1'000'000 + number_in(fraction);
-    return {start_ + static_cast<int64_t>(micros), plain};
+    plain &= clock.plain;
+    return {start_ + clock.bits, plain};
   }
 
  private:
@@ -242,6 +249,19 @@ void read_plain_doubles(CellColumn cells, PlainValues& out) {
     const auto exactly = [](uint64_t value) { return static_cast<double>(static_cast<int64_t>(value)); };
     const double magnitude = exactly(number.digits) / exactly(power_of_ten(number.scale));
     return Value{std::bit_cast<int64_t>(number.negative ? -magnitude : magnitude), number.digits >> 53 == 0};
+  });
+}
+
+void read_plain_times_of_day(CellColumn cells, PlainValues& out) {
+  vectorized([cells, &out] {
+    const Texts<2> texts(cells, [](size_t word, int64_t) { return 8 * word; });
+    read_rows(cells.rows, out, [&] [[gnu::always_inline]] (size_t row) {
+      constexpr int64_t kMinutesEnd = 5;
+      const bool has_seconds = texts.sizes[row] != kMinutesEnd;
+      const uint64_t given = has_seconds ? UINT64_MAX : low_bytes(kMinutesEnd);
+      return clock_in((texts.words[0][row] & given) | (kMidnight & ~given), texts.words[1][row],
+                      has_seconds ? texts.sizes[row] - 8 : 0);
+    });
   });
 }
 

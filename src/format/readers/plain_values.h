@@ -33,6 +33,8 @@ void read_plain_integers(CellColumn cells, uint64_t greatest, PlainValues& out);
 void read_plain_numerics(CellColumn cells, size_t precision, size_t scale, PlainValues& out);
 // Likewise. The values are the doubles' bits.
 void read_plain_doubles(CellColumn cells, PlainValues& out);
+// "HH:MM[:SS[.ffffff]]"
+void read_plain_times_of_day(CellColumn cells, PlainValues& out);
 // "YYYY-MM-DD HH:MM:SS[.ffffff]ZONE", with the date and the zone of the first. Local times are left alone
 // unless `local_is_utc`: another zone's rules may change within a day.
 void read_plain_timestamps(CellColumn cells, bool local_is_utc, PlainValues& out);

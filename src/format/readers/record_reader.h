@@ -99,9 +99,10 @@ struct Records {
   bool from_csv = false;  // Or from Parquet, whose strings are read alike.
   // Whether some of them could be read differently in a part of the input.
   bool rest_on_others = false;
-  bool need_no_zone = false;   // So far, every timestamp of the input has said where it is.
-  size_t generation = 0;       // How often the reader had been given new columns.
-  uint64_t rows_in_input = 0;  // If that is known beforehand.
+  bool need_no_zone = false;         // So far, every timestamp of the input has said where it is.
+  bool lack_dropped_fields = false;  // So far, no field has been ignored because its column was dropped.
+  size_t generation = 0;             // How often the reader had been given new columns.
+  uint64_t rows_in_input = 0;        // If that is known beforehand.
 
   size_t size() const { return batch.rows + invalid.size(); }
   // The number, in the whole input, of a row of `batch`.

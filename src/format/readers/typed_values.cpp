@@ -264,8 +264,9 @@ std::optional<TypedValues> convert_typed(const Column& from, const ReadOptions& 
   }
   if (from.type != to) return to.id == TypeId::kTimestamp ? times(from, options, column) : std::nullopt;
   if (to.id == TypeId::kDate) return within(from, to, kFirstDay, kLastDay);
+  if (to.id == TypeId::kTimeOfDay) return within<int64_t>(from, to, 0, kMicrosPerDay);
   if (to.layout() == Layout::kInt64) return within(from, to, kMicrosMin, kMicrosMax);
-  return to.layout() == Layout::kString ? std::nullopt : std::optional(unchanged(from, to));
+  return to.id == TypeId::kJsonb ? std::nullopt : std::optional(unchanged(from, to));
 }
 
 }  // namespace millrace::format

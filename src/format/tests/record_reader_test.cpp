@@ -625,6 +625,8 @@ TEST(RecordReader, ReadsPlainValuesAsTheGeneralParserDoes) {
                                             "9223372036854775807"};
   const std::vector<std::string> times = {"2024-03-31T01:59:58.123Z", "2024-03-31 02:00:00",
                                           "2024-03-31 23:59:59.123456+05:30", "1893-03-31 23:59:31-01"};
+  const std::vector<std::string> clocks = {"00:00",    "23:59",           "24:00",
+                                           "14:59:50", "23:59:59.123456", "09:05:01.5"};
   for (const Type type : std::vector<Type>{{TypeId::kSmallint},
                                            {TypeId::kInteger},
                                            {TypeId::kBigint},
@@ -632,6 +634,7 @@ TEST(RecordReader, ReadsPlainValuesAsTheGeneralParserDoes) {
                                            {TypeId::kNumeric, 18, 17},
                                            {TypeId::kDouble},
                                            {TypeId::kText},
+                                           {TypeId::kTimeOfDay},
                                            {TypeId::kTimestamp}}) {
     const ReadOptions options{.syntax = Syntax::kCopyCsv,
                               .dialect = {.null_text = "null"},
@@ -640,8 +643,10 @@ TEST(RecordReader, ReadsPlainValuesAsTheGeneralParserDoes) {
                               .keep_invalid = true};
     std::string input;
     std::string expected;
-    for (int row = 0; const std::string& text :
-                      near_misses(type.id == TypeId::kTimestamp ? times : numbers, "0159-+.:/ eZ")) {
+    const auto& usual = type.id == TypeId::kTimestamp   ? times
+                        : type.id == TypeId::kTimeOfDay ? clocks
+                                                        : numbers;
+    for (int row = 0; const std::string& text : near_misses(usual, "0159-+.:/ eZ")) {
       input += text + '\n';
       Buffer value;
       try {

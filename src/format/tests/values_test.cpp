@@ -26,6 +26,8 @@ const std::map<std::string, Type> kTypes = {
     {"uuid", {TypeId::kUuid}},
     {"timestamptz", {TypeId::kTimestamp}},
     {"date", {TypeId::kDate}},
+    {"time", {TypeId::kTimeOfDay}},
+    {"bytea", {TypeId::kBytes}},
     {"interval", {TypeId::kInterval}},
     {"jsonb", {TypeId::kJsonb}},
     {"text", {TypeId::kText}},

@@ -27,6 +27,10 @@ class Checker {
     const int64_t earliest = workload_.options().begin - kJitterMax;
     const Query& query = finals.query;
     const int64_t first_start = ((earliest - query.size) / query.slide + 1) * query.slide;
+    if (query.reach != 0) {
+      reach_ = query.reach;
+      last_readings_.resize(workload_.fleet().meters() + kDistrictCount);
+    }
     views_.push_back({&finals, &track(query), first_start + query.size});
   }
 
@@ -59,14 +63,27 @@ class Checker {
     size_t finals_seen = 0;
   };
 
+  struct Reading {
+    int64_t time = 0;
+    int64_t load = kNull;
+  };
+
+  // A meter's records must come in order.
+  int64_t load_change(int64_t meter, const Record& record) {
+    const Reading last = std::exchange(last_readings_[meter], {record[kTs], record[kLoad]});
+    const bool has_both = last.load != kNull && record[kLoad] != kNull && record[kTs] - last.time <= reach_;
+    return has_both ? record[kLoad] - last.load : kNull;
+  }
+
   void generate(size_t chunk, int64_t from, int64_t to) {
     for (Columns& district : chunks_[chunk]) {
       for (auto& column : district) column.clear();
     }
-    const auto add = [&](const Record& record, int64_t first_sent) {
+    const auto add = [&](int64_t meter, const Record& record, int64_t first_sent) {
       Columns& columns = chunks_[chunk][record[kDistrict]];
       for (size_t i = 0; i < record.size(); ++i) columns[i].push_back(record[i]);
       columns[kFirstSent].push_back(first_sent);
+      if (reach_ != 0) columns[kLoadChange].push_back(load_change(meter, record));
     };
     const WorkloadOptions& options = workload_.options();
     for (auto feed = static_cast<int>(chunk); feed < options.feeds; feed += std::ssize(chunks_)) {
@@ -76,12 +93,15 @@ class Checker {
       }
       for (auto delivery = saved.begin(); Record& record : workload_.records(saved)) {
         if (options.hub) workload_.topology().place(record);
-        add(record, workload_.sendings(delivery++->id).first);
+        const ReadingId id = delivery++->id;
+        add(id.meter, record, workload_.sendings(id).first);
       }
     }
     if (chunk != 0 || from != options.first_due()) return;
-    for (int64_t round = 0; round < workload_.probe_rounds(); ++round) {
-      for (const Record& record : workload_.probes(round)) add(record, workload_.probed_at(round));
+    // Each round's are stamped before the last one's.
+    for (int64_t round = workload_.probe_rounds(); round-- > 0;) {
+      for (const Record& record : workload_.probes(round))
+        add(workload_.fleet().meters() + record[kDistrict], record, workload_.probed_at(round));
     }
   }
 
@@ -92,11 +112,22 @@ class Checker {
 
   void check_through(View& view, int64_t complete) {
     for (; view.next_end <= complete; view.next_end += view.finals->query.slide) {
-      if (const std::string fault = check_window(view); !fault.empty()) {
-        wrong_.add(fmt::format("{}, window ending {}: {}\n  {}", view.finals->view, time_text(view.next_end),
-                               fault, select_sql(view.finals->query, "readings", {})));
-      }
+      if (std::string fault = check_window(view); !fault.empty())
+        report(*view.finals, view.next_end, std::move(fault));
     }
+  }
+
+  // The ledger takes other shares' records for saved, which they are not if such a share has died.
+  void report(const Finals& finals, int64_t end, std::string fault) {
+    using enum Findings::Kind;
+    Findings::Kind kind = finals.by_end.contains(end) ? kWrong : kMissing;
+    if (const auto feeds = finals.missing_feeds.find(end); feeds != finals.missing_feeds.end()) {
+      kind = kWithoutFeed;
+      fault = fmt::format("it closed without the feeds {}, so {}", feeds->second, fault);
+    }
+    wrong_.add(fmt::format("{}, window ending {}: {}\n  {}", finals.view, time_text(end), fault,
+                           select_sql(finals.query, "readings", {})),
+               kind);
   }
 
   std::string check_window(View& view) {
@@ -134,6 +165,8 @@ class Checker {
   std::map<Totals::Signature, Shared> shared_;
   std::vector<Shared*> all_totals_;
   std::vector<View> views_;
+  int64_t reach_ = 0;                   // Of the one view that may have one.
+  std::vector<Reading> last_readings_;  // By meter.
   std::atomic<int64_t> windows_checked_ = 0;
   std::atomic<int64_t> rows_checked_ = 0;
 };
@@ -141,6 +174,7 @@ class Checker {
 }  // namespace
 
 bool Finals::sampled(int64_t end) const {
+  if (!is_checked) return false;
   // Views take turns, so that every stretch of time is looked at.
   return query.slide >= kHour || (end / query.slide + std::hash<std::string>()(view)) % sample_every == 0;
 }
@@ -157,7 +191,9 @@ Verdict check_answers(const Workload& workload, const Ledger& ledger, std::span<
     for (const int64_t time : {each.surely_before, each.possibly_before})
       sent_before(each.question.query, time);
   }
-  for (const Finals* view : finals) checker.follow(*view);
+  for (const Finals* view : finals) {
+    if (view->is_checked) checker.follow(*view);
+  }
   const Verdict verdict = checker.run();
   for (const auto& [question, answer, surely_before, possibly_before] : consultations) {
     const Query& query = question.query;

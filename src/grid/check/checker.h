@@ -12,10 +12,13 @@ struct Finals {
   Query query;
   // The rows of one window in this many are kept and compared. The others only have to arrive.
   int64_t sample_every = 1;
+  bool is_checked = true;  // Otherwise its finals are only timed, and must come in order.
   std::map<int64_t, Answer> by_end;
   // The ends of the windows whose last word was that they had changed, without their rows.
   std::set<int64_t> changed;
   int64_t restate_within_slides = 360;
+  // By end, as JSON, for the windows whose last word named any.
+  std::map<int64_t, std::string> missing_feeds;
 
   bool sampled(int64_t end) const;
 };

@@ -1,18 +1,27 @@
 // What a run found wrong.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <string>
 #include <vector>
 
 namespace millrace::grid {
 
-// Counts findings, and keeps the first few. Thread-safe.
+// Counts findings, and keeps the first few of each kind. Thread-safe.
 class Findings {
  public:
-  void add(std::string finding) {
+  // A fault brings the last two by the thousand, and they must not hide one wrong row.
+  enum class Kind : uint8_t {
+    kWrong,
+    kMissing,      // Nothing came.
+    kWithoutFeed,  // The cluster said that it had not waited for a feed.
+  };
+
+  void add(std::string finding, Kind kind = Kind::kWrong) {
     const std::scoped_lock lock(mutex_);
-    if (++count_ <= kKeptMax) first_.push_back(std::move(finding));
+    ++count_;
+    if (++counts_[kind] <= kKeptMax) first_.push_back(std::move(finding));
   }
 
   int64_t count() const {
@@ -30,6 +39,7 @@ class Findings {
 
   mutable std::mutex mutex_;
   int64_t count_ = 0;
+  std::map<Kind, int64_t> counts_;
   std::vector<std::string> first_;
 };
 

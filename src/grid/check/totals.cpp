@@ -64,10 +64,14 @@ double Totals::Cell::result(const Aggregate& aggregate) const {
 }
 
 Totals::Signature Totals::signature(const Query& query) {
-  return {query.filters, query.keys, stretch_of(query), aggregates_apart(query)};
+  return {query.filters, query.keys, stretch_of(query), aggregates_apart(query), query.reach};
 }
 
-Totals::Totals(const Query& query) : filters_(query.filters), keys_(query.keys), stretch_(stretch_of(query)) {
+Totals::Totals(const Query& query)
+    : filters_(query.filters),
+      keys_(query.keys),
+      stretch_(stretch_of(query)),
+      load_(query.reach != 0 ? kLoadChange : kLoad) {
   for (const Aggregate& aggregate : aggregates_apart(query)) {
     Query own{.filters = filters_, .keys = keys_, .slide = query.slide, .size = query.size};
     if (aggregate.filter) own.filters.push_back(*aggregate.filter);
@@ -123,7 +127,7 @@ void Totals::add_selected(const Columns& columns) {
                           columns[kSubstation][row];
       cell.id_digest += ids % kIdDigestModulus;
     }
-    cell.load.add(columns[kLoad][row]);
+    cell.load.add(columns[load_][row]);
     cell.voltage.add(columns[kVoltage][row]);
   }
 }

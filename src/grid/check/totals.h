@@ -13,9 +13,11 @@ namespace millrace::grid {
 
 // One more column that filters may use: the event time at which the record is first sent.
 inline constexpr Col kFirstSent = kColumnCount;
+// And one that a query with a reach takes for the load.
+inline constexpr auto kLoadChange = static_cast<Col>(kColumnCount + 1);
 
 // Some records of one district, by column.
-using Columns = std::array<std::vector<int64_t>, kColumnCount + 1>;
+using Columns = std::array<std::vector<int64_t>, kColumnCount + 2>;
 // Most queries are about one district, so each has its own.
 using Chunk = std::array<Columns, kDistrictCount>;
 
@@ -23,7 +25,7 @@ using Chunk = std::array<Columns, kDistrictCount>;
 class Totals {
  public:
   // Queries with equal signatures can share one Totals.
-  using Signature = std::tuple<std::vector<Filter>, std::vector<Term>, int64_t, std::set<Aggregate>>;
+  using Signature = std::tuple<std::vector<Filter>, std::vector<Term>, int64_t, std::set<Aggregate>, int64_t>;
   static Signature signature(const Query& query);
 
   explicit Totals(const Query& query);
@@ -73,6 +75,7 @@ class Totals {
   std::vector<Filter> filters_;
   std::vector<Term> keys_;
   int64_t stretch_;
+  Col load_;
   std::optional<Col> counted_;
   std::map<int64_t, Stretch> by_start_;
   // An aggregate with FILTER or DISTINCT is worked out as a query of its own.

@@ -1,6 +1,7 @@
 #include "grid/client/http.h"
 
 #include <absl/strings/escaping.h>
+#include <isa-l/igzip_lib.h>
 
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
@@ -12,6 +13,39 @@
 namespace millrace::grid {
 
 namespace http = boost::beast::http;
+
+namespace {
+
+// Undoes gzip as it arrives.
+class Inflater {
+ public:
+  Inflater() {
+    isal_inflate_init(state_.get());
+    state_->crc_flag = ISAL_GZIP;
+  }
+
+  // Empties `in`, and gives the text so far, from which the caller may take some.
+  std::string& take(std::string& in) {
+    state_->next_in = reinterpret_cast<uint8_t*>(in.data());
+    state_->avail_in = in.size();
+    do {
+      state_->next_out = room_.data();
+      state_->avail_out = room_.size();
+      if (isal_inflate(state_.get()) < 0)
+        throw Error(sqlstate::kProtocolViolation, "a gzip stream is damaged");
+      text_.append(reinterpret_cast<const char*>(room_.data()), room_.size() - state_->avail_out);
+    } while (state_->avail_out == 0);
+    in.clear();
+    return text_;
+  }
+
+ private:
+  std::unique_ptr<inflate_state> state_ = std::make_unique<inflate_state>();
+  std::vector<uint8_t> room_ = std::vector<uint8_t>(size_t{256} << 10);
+  std::string text_;
+};
+
+}  // namespace
 
 HttpClient::HttpClient(HttpAccess access, size_t first_node, Duration timeout)
     : access_(std::move(access)), node_(first_node % access_.nodes.size()), timeout_(timeout) {}
@@ -33,6 +67,7 @@ HttpClient::Reply HttpClient::exchange(std::string_view method, std::string_view
     request +=
         fmt::format("Authorization: Basic {}\r\n", absl::Base64Escape(login.user + ":" + login.password));
   }
+  if (on_body && access_.accepts_gzip) request += "Accept-Encoding: gzip\r\n";
   if (!content_type.empty())
     request += fmt::format("Content-Type: {}\r\nContent-Length: {}\r\n", content_type, body.size());
   connection_->write(request.append("\r\n").append(body));
@@ -40,15 +75,16 @@ HttpClient::Reply HttpClient::exchange(std::string_view method, std::string_view
   http::response_parser<http::string_body> parser;
   parser.body_limit(UINT64_MAX);
   parser.eager(true);
+  std::optional<Inflater> inflater;
   for (std::string unread; !parser.is_done();) {
     connection_->read_more(unread);
     boost::system::error_code error;
     unread.erase(0, parser.put(boost::asio::buffer(unread), error));
     if (error && error != http::error::need_more)
       throw Error(sqlstate::kProtocolViolation, "{}: {}", node, error.message());
-    if (on_body && parser.is_header_done() && parser.get().result_int() == 200 &&
-        !on_body(parser.get().body()))
-      break;
+    if (!on_body || !parser.is_header_done() || parser.get().result_int() != 200) continue;
+    if (!inflater && parser.get()[http::field::content_encoding] == "gzip") inflater.emplace();
+    if (!on_body(inflater ? inflater->take(parser.get().body()) : parser.get().body())) break;
   }
   if (!parser.is_done() || !parser.keep_alive()) connection_.reset();
   Reply reply{parser.get().result_int(), std::move(parser.get().body())};
@@ -57,6 +93,11 @@ HttpClient::Reply HttpClient::exchange(std::string_view method, std::string_view
 } catch (const Error&) {
   move_on();
   throw;
+}
+
+HttpClient HttpClient::patient(Duration timeout) {
+  sql("SELECT 1", 2min);
+  return {access_, node_, timeout};
 }
 
 HttpClient::Reply HttpClient::get(std::string_view target) { return exchange("GET", target, {}, {}, {}); }

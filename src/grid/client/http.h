@@ -21,6 +21,7 @@ struct HttpAccess {
   std::vector<Address> nodes;
   TlsContext tls;  // May be null.
   Credentials credentials;
+  bool accepts_gzip = false;  // For what it follows.
 };
 
 // Talks to one node until that fails, and then to the next. Calls block, and throw kUnavailable after moving
@@ -34,6 +35,9 @@ class HttpClient {
 
   HttpClient(HttpAccess access, size_t first_node, Duration timeout);
   ~HttpClient();
+
+  // Another client, for long statements. It begins at a node that has just answered, and not at a silent one.
+  HttpClient patient(Duration timeout);
 
   Reply get(std::string_view target);
   Reply post(std::string_view target, std::string_view content_type, std::string_view body);

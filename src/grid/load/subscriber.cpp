@@ -1,5 +1,7 @@
 #include "grid/load/subscriber.h"
 
+#include "grid/workload/row_queries.h"
+
 namespace millrace::grid {
 namespace {
 
@@ -103,10 +105,12 @@ void Subscriber::on_revision(Stream& stream, simdjson::dom::element message) {
     stream.revised_at = now();
   }
   // The final bounds them only while records are added and none changes, and if HAVING hides none of its
-  // rows.
+  // rows. Changes of load may be negative.
   const int64_t end = time_of(message["window_end"]);
   const Query& query = stream.finals.query;
-  if (!listener_.keeps_finals || workload.hub || query.having || !stream.finals.sampled(end)) return;
+  if (!listener_.keeps_finals || workload.hub || query.having || query.reach != 0 ||
+      !stream.finals.sampled(end))
+    return;
   Answer rows;
   std::vector<GroupKey> removed;
   read_rows(stream, message, rows, removed);
@@ -153,6 +157,9 @@ void Subscriber::on_final(Stream& stream, simdjson::dom::element message) {
     stream.finals.by_end[end] = std::move(rows);
   }
   stream.finals.changed.erase(end);
+  stream.finals.missing_feeds.erase(end);
+  if (const simdjson::dom::array feeds = message["missing_feeds"]; listener_.keeps_finals && feeds.size() > 0)
+    stream.finals.missing_feeds[end] = simdjson::minify(feeds);
   advance(stream, end);
 }
 
@@ -175,6 +182,7 @@ void Subscriber::read_rows(const Stream& stream, simdjson::dom::element message,
   const auto cells_of = [&](simdjson::dom::element row) {
     cells.clear();
     for (const auto [name, cell] : row.get_object()) {
+      if (stream.finals.query.is_of_rows && !is_checked_in_rows(name)) continue;
       if (!name.starts_with("window_")) {
         cells.push_back(cell);
       } else if (name != "window_status" &&

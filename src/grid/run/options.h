@@ -32,6 +32,7 @@ struct SiteOptions {
   std::optional<int> server_cores;  // Zero pins nothing.
   std::vector<std::string> node_arguments;
   std::optional<size_t> node_to_cut;
+  bool accepts_gzip = false;  // Whether subscribers do.
 };
 
 struct View {
@@ -45,10 +46,12 @@ struct RunOptions {
   Fault fault;
   std::string table = "readings";
   std::string table_options;
+  std::string lake;  // A location to publish the table to, if any.
   Via via = Via::kNative;
   int subscribers = 400;
   int analysts = 1;
   int64_t sample_every = 1;
+  int check_views = 1;          // One view in this many is computed again.
   bool merges_history = false;  // The hub's, before the load.
   std::optional<double> pause_merges_at;
   int pause_merges_seconds = 300;

@@ -54,6 +54,15 @@ double worst_second_share(const Results& results, const RunOptions& options) {
   return worst;
 }
 
+double total_of(const Results& results, std::initializer_list<std::string_view> counters) {
+  double sum = 0;
+  for (const auto& [name, value] : results.metrics) {
+    for (const std::string_view counter : counters)
+      sum += name.starts_with(fmt::format("millrace_{}_total", counter)) ? value : 0;
+  }
+  return sum;
+}
+
 void add_cpu(FigureList& list, const Results& results) {
   const Sample& first = results.samples.front();
   const double cpu = cpu_between(first, results.settled);
@@ -70,21 +79,14 @@ void add_cpu(FigureList& list, const Results& results) {
     if (name.starts_with(kPrefix))
       micros_of[name.substr(kPrefix.size(), name.rfind('"') - kPrefix.size())] = micros;
   }
-  micros_of["views"] = micros_of["pane"] + micros_of["revision"];
-  micros_of["analyst"] = micros_of["scan"];
+  // Slices are scanned by the same workers as the analysts' queries.
+  const auto slices = static_cast<int64_t>(total_of(results, {"window_background_micros"}));
+  micros_of["views"] = micros_of["pane"] + micros_of["revision"] + slices;
+  micros_of["analyst"] = micros_of["scan"] - slices;
   for (const auto& [work, micros] : micros_of)
     list.add(work + "_ns_per_record", ratio(micros * 1000, results.table_records), 1);
   list.add("analyst_cpu_seconds", micros_of["analyst"] / 1e6, 2);
   list.add("load_cpu_seconds", results.load_cpu_seconds, 1);
-}
-
-double total_of(const Results& results, std::initializer_list<std::string_view> counters) {
-  double sum = 0;
-  for (const auto& [name, value] : results.metrics) {
-    for (const std::string_view counter : counters)
-      sum += name.starts_with(fmt::format("millrace_{}_total", counter)) ? value : 0;
-  }
-  return sum;
 }
 
 void add_traffic(FigureList& list, const Results& results) {
@@ -234,6 +236,7 @@ Figures figures_of(const Results& results, const RunOptions& options) {
     list.add("peak_rss_bytes", results.settled.usage.peak_rss_bytes);
   }
   list.add("sample_every", options.sample_every);
+  list.add("check_views", options.check_views);
   list.add("check_seconds", results.check_seconds, 1);
   list.add("rows_checked", results.verdict.rows_checked);
   list.add("provisional_rows_checked", results.provisional_rows_checked);

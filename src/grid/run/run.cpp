@@ -123,12 +123,30 @@ void Run::create_schema() {
   for (int feed = 0; feed < workload.feeds; ++feed) {
     http_.sql(fmt::format("CALL open_feed('{}', '{}')", options_.table, feed_name(feed)));
   }
-  const Instant began = now();
-  for (const View& view : views_) {
-    stop_if_interrupted();
-    http_.sql(fmt::format("CREATE MATERIALIZED VIEW IF NOT EXISTS {} AS {}", view.name,
-                          select_sql(view.query, options_.table, workload.shape)));
+  if (!options_.lake.empty()) {
+    http_.sql(
+        fmt::format("CREATE PUBLICATION {0} FOR TABLE {0} WITH (connector = 'parquet', location = '{1}', "
+                    "period = '10 seconds', from = '-infinity')",
+                    options_.table, options_.lake));
   }
+  const Instant began = now();
+  const auto create = [&](HttpClient& http, const View& view) {
+    http.sql(fmt::format("CREATE MATERIALIZED VIEW IF NOT EXISTS {} AS {}", view.name,
+                         select_sql(view.query, options_.table, workload.shape)));
+  };
+  // Each statement waits for every node, which takes a tenth of a second on 80. So a run that needs several
+  // load machines sends several at a time. The last view comes last, since the other shares wait for it.
+  Crew creators;
+  for (int thread = 0; thread < options_.shares; ++thread) {
+    creators.start([&, thread](const std::stop_token& stop) {
+      HttpClient http(site_.cluster().http, thread, 60s);
+      for (size_t i = thread; i + 1 < views_.size() && !stop.stop_requested(); i += options_.shares)
+        create(http, views_[i]);
+    });
+  }
+  wait_until([&] { return creators.done(); });
+  creators.check();
+  if (!views_.empty()) create(http_, views_.back());
   results_.create_views_seconds = in_seconds(now() - began);
   if (!workload.hub) return;
   for (const Rollup& rollup : stacked_rollups(options_.table, workload.shape)) http_.sql(rollup.create_sql);
@@ -204,7 +222,9 @@ void Run::subscribe() {
     const bool follows_changes = workload_.options().hub && number % kSubscribersPerFollowerOfChanges == 0;
     Subscriber& subscriber = subscribers_.emplace_back(target_, listener_, number, follows_changes);
     for (int view = number % views; view < views; view += options_.subscribers) {
-      subscriber.add_view({views_[view].name, views_[view].query, options_.sample_every});
+      // A share's views are `shares` apart, and each share should get its part of the checking.
+      const bool is_checked = view / options_.shares % options_.check_views == 0;
+      subscriber.add_view({views_[view].name, views_[view].query, options_.sample_every, is_checked});
     }
     listeners_.start([&subscriber](const std::stop_token& stop) { subscriber.run(stop); });
   }
@@ -334,8 +354,18 @@ void Run::drain() {
   results_.settled = monitor_.recent();
 }
 
+void Run::await_lake() {
+  stage("Waiting for the lake");
+  const std::string question = fmt::format(
+      "SELECT 1 FROM millrace.publications WHERE publication = '{}' AND lag = interval '0'", options_.table);
+  const auto is_written = [&] { return http_.sql(question).size() > 0; };
+  wait_until(is_written, 60s);
+  if (!is_written()) throw Error(sqlstate::kUnavailable, "the lake is over a minute behind");
+}
+
 void Run::settle() {
   constexpr Duration kFlushesStartWithin = 5s;
+  if (!options_.lake.empty()) await_lake();
   stage("Waiting for flushes and merges, whose CPU counts too");
   wait_until([] { return false; }, kFlushesStartWithin);
   const auto quiet = [&] {
@@ -349,7 +379,7 @@ void Run::settle() {
 
 Consultation Run::read_table() {
   const Query query = table_digest_query();
-  HttpClient http(site_.cluster().http, options_.fault.node, 10min);
+  HttpClient http = http_.patient(10min);
   Consultation table = consult(http, {select_sql(query, options_.table, workload_.options().shape), query});
   results_.table_records = -results_.history_records;
   for (size_t count = 0; count < table.answer.values.size(); count += query.aggregates.size())
@@ -358,7 +388,7 @@ Consultation Run::read_table() {
 }
 
 void Run::read_rollups(std::vector<Consultation>& out) {
-  HttpClient http(site_.cluster().http, options_.fault.node, 10min);
+  HttpClient http = http_.patient(10min);
   for (const Rollup& rollup : stacked_rollups(options_.table, workload_.options().shape))
     out.push_back(consult(http, rollup.totals));
 }

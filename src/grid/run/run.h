@@ -45,6 +45,7 @@ class Run {
   void play(std::span<const Statement> script, const std::stop_token& stop);
   void ask_as_analyst(int analyst, const std::stop_token& stop);
   void drain();
+  void await_lake();
   void settle();
   Consultation read_table();
   void read_rollups(std::vector<Consultation>& out);

@@ -67,6 +67,7 @@ Site::Site(const SiteOptions& options) : keep_(options.keep) {
     shut_down();
     throw;
   }
+  cluster_.http.accepts_gzip = options.accepts_gzip;
   metrics_.emplace(cluster_.http);
 }
 

@@ -119,6 +119,23 @@ TEST_F(CheckerTest, FindsAMissingFinalOutsideTheSample) {
   EXPECT_THAT(check(), ElementsAre(HasSubstr("no final came")));
 }
 
+TEST_F(CheckerTest, ShowsAWrongRowAfterManyMissingFinalsAndSaysWhichWindowLackedAFeed) {
+  deliver();
+  const Finals silent{"silent", finals_.query};
+  finals_.by_end[kBegin + 8 * kSlide].values[7] -= 1;
+  finals_.missing_feeds[kBegin + 8 * kSlide] = R"(["head_end_0"])";
+  finals_.by_end[kBegin + 9 * kSlide].values[7] += 1;
+  Findings wrong;
+  check_answers(workload_, ledger_, std::array{&silent, &silent, &silent}, {}, wrong, wrong);
+  check_answers(workload_, ledger_, std::array{&std::as_const(finals_)}, {}, wrong, wrong);
+
+  EXPECT_EQ(wrong.count(), 32);
+  const std::vector<std::string> kept = wrong.first();
+  ASSERT_EQ(kept.size(), 12);
+  EXPECT_THAT(kept[10], HasSubstr(R"(: it closed without the feeds ["head_end_0"], so group)"));
+  EXPECT_THAT(kept[11], HasSubstr("Z: group"));
+}
+
 TEST_F(CheckerTest, HoldsAnAnalystsAnswerBetweenWhatWasAcknowledgedAndWhatWasSent) {
   deliver();
   const auto told = [&](double records) {

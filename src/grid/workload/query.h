@@ -67,6 +67,9 @@ struct Query {
   // Both zero for a query over the whole table.
   int64_t slide = 0;
   int64_t size = 0;
+  bool is_of_rows = false;  // See row_queries.h.
+  // If not zero, each record's load counts less that of its meter's previous one, within this time.
+  int64_t reach = 0;
 };
 
 std::string literal(Col column, int64_t value);

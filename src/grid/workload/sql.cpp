@@ -62,6 +62,15 @@ std::string source_sql(const Query& query, std::string_view table) {
   return fmt::format("HOP({}, ts, {}, {})", table, interval(query.slide), interval(query.size));
 }
 
+// Each record's window and feeder, and the change of its load.
+std::string changes_sql(const Query& query, std::string_view table, const Shape& shape) {
+  return fmt::format(
+      "(SELECT window_start, window_end, {0}.feeder_id, r.load_kw - p.load_kw AS load_kw FROM {1} r{2} "
+      "LEFT JOIN PREVIOUS({3}, r.ts, within => '{4} seconds') p USING ({5}meter_id)) changes",
+      shape.joined ? "t" : "r", source_sql(query, table), shape.joined ? joins_sql(table) : "", table,
+      query.reach / kSecond, shape.long_key ? "feeder_id, transformer_id, " : "");
+}
+
 }  // namespace
 
 std::string literal(Col column, int64_t value) {
@@ -100,11 +109,15 @@ std::string select_sql(const Query& query, std::string_view table, const Shape& 
     const std::string name = query.names.empty() ? fmt::format("v{}", n + 1) : query.names[n];
     columns.push_back(fmt::format("{} AS {}", aggregate_sql(query.aggregates[n], shape), name));
   }
-  std::string sql = fmt::format("SELECT {} FROM {}", fmt::join(columns, ", "), source_sql(query, table));
-  if (shape.joined) sql += joins_sql(table);
+  std::string sql =
+      fmt::format("SELECT {} FROM {}", fmt::join(columns, ", "),
+                  query.reach != 0 ? changes_sql(query, table, shape) : source_sql(query, table));
+  if (query.is_of_rows) sql = fmt::format("SELECT * FROM {}", table);
+  if (shape.joined && query.reach == 0) sql += joins_sql(table);
   for (std::string_view word = " WHERE "; const Filter& filter : query.filters) {
     sql.append(std::exchange(word, " AND ")).append(filter_sql(filter));
   }
+  if (query.is_of_rows) return sql;
   sql += fmt::format(" GROUP BY {}", fmt::join(groups, ", "));
   if (query.having) {
     const Aggregate& tested = query.aggregates.front();

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "format/bytea.h"
 #include "format/parse.h"
 #include "format/print.h"
 
@@ -43,9 +44,7 @@ void print_text(Buffer& out, std::string_view text) {
 }
 
 void print_bytes(Buffer& out, std::string_view bytes) {
-  out.append(R"("\\x)");
-  for (const char byte : bytes) fmt::format_to(out.extend(2), "{:02x}", static_cast<uint8_t>(byte));
-  out.put('"');
+  format::print_json_string(out, format::print_bytea(bytes));
 }
 
 void print_float(Buffer& out, float value) {
@@ -98,7 +97,7 @@ void print_time(Buffer& out, TimeKind kind, int64_t count, int64_t per_second) {
   print_quoted_if(true, out, [&] {
     if (kind == TimeKind::kInstant) return format::print_rfc3339(out, micros);
     if (kind == TimeKind::kLocal) return format::print_local_timestamp(out, micros, 'T');
-    format::print_interval(out, {micros});
+    format::print_time_of_day(out, micros);
   });
 }
 

@@ -10,6 +10,7 @@
 #include "consensus/envelope.h"
 #include "consensus/protocol.h"
 #include "consensus/snapshot_messages.h"
+#include "erasure/lakes.h"
 #include "erasure/protocol.h"
 #include "feed/cut_links.h"
 #include "feed/relay.h"
@@ -27,11 +28,14 @@
 #include "partition/routing/audit_notes.h"
 #include "partition/routing/erasure.h"
 #include "partition/routing/protocol.h"
+#include "publication/lake/protocol.h"
 #include "publication/protocol.h"
 #include "query/command/activity_messages.h"
 #include "query/exec/core/messages.h"
+#include "query/exec/core/query_log_messages.h"
 #include "query/source_messages.h"
 #include "query/system_view_messages.h"
+#include "server/oidc/protocol.h"
 #include "server/remote.h"
 #include "window/export/compaction_messages.h"
 #include "window/export/frozen_windows.h"
@@ -72,19 +76,21 @@ void add_messages(Description& description) {
                            partition::ReadHeaders, partition::ReadEpoch, partition::FetchDimension,
                            partition::FindRecords, partition::ErasureCommand, partition::WriteRows,
                            partition::CheckLeading, partition::RestatePeriod, partition::AwaitLevel>();
-  description.add_messages<publication::ListSenders>();
+  description.add_messages<publication::ListSenders, publication::FindPeriods, publication::WritePeriod,
+                           erasure::FlushLakes>();
   description.add_messages<query::ListSessions, query::InterruptSessions, query::CancelByKey,
                            query::RunFragment, query::HelpScan, query::TakePortion, query::ReturnPage,
                            query::FragmentStarted, query::DeliverPage, query::HoldShards, query::FetchShard,
                            query::RunShard, query::ListReplicas>();
-  description.add_messages<server::WatchRequest, server::VerifyRequest>();
-  description.add_messages<window::RewriteWindows, window::ListNeededRows, window::DropOtherRows,
-                           window::Follow, window::Nudge, window::ReadWindows, window::ReadPage,
-                           window::GetLayout, window::CopyPanes, window::ShedLoad, window::DescribeShard,
-                           window::PurgePanes, window::ReadHeads, window::ReadSavedRows, window::PullPanes,
-                           window::GatherPanes, window::SurveyRecords, window::GatherSurveys,
-                           window::FetchPinnedVersion, window::WarnOfFrozenWindows, window::PurgeSubscribers,
-                           window::NoteReadingCosts, window::ListReadingCosts>();
+  description.add_messages<query::ReportUsage, query::FlushUsage, query::ListStatements>();
+  description.add_messages<server::WatchRequest, server::VerifyRequest, server::oidc::KeysRequest>();
+  description.add_messages<
+      window::RewriteWindows, window::ListNeededRows, window::DropOtherRows, window::Follow, window::Nudge,
+      window::ReadWindows, window::ReadPage, window::GetLayout, window::LayoutChanged, window::CopyPanes,
+      window::ShedLoad, window::DescribeShard, window::PurgePanes, window::ReadHeads, window::ReadSavedRows,
+      window::PullPanes, window::GatherPanes, window::SurveyRecords, window::GatherSurveys,
+      window::FetchPinnedVersion, window::WarnOfFrozenWindows, window::PurgeSubscribers,
+      window::NoteReadingCosts, window::ListReadingCosts>();
 }
 
 }  // namespace millrace::layouts

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "lsm/disk/summary_index.h"
 
 namespace millrace::lsm {
@@ -186,6 +187,20 @@ EncodedCells ComponentReader::open_cells(const Index& page, size_t block, uint32
                  [&](const Bytes& bytes) {
                    return EncodedCells(page.zones.columns[column].type, page.rows[block], bytes);
                  });
+}
+
+// A column's heads lie before its packed values, and its exceptions behind them. Each would be a miss of the
+// processor's caches that waits for the one before.
+void ComponentReader::expect_cells(const Index& page, size_t block) {
+  constexpr size_t kEndBytes = 512;
+  if (!file_ && !fresh_) fresh_ = fresh_bytes(*component_);
+  for (uint32_t column = 0; fresh_ && column < page.zones.columns.size(); ++column) {
+    const Location location = location_of(page, block, column);
+    const size_t bytes = std::min<size_t>(location.size, kEndBytes);
+    if (end_of(location) > fresh_->size()) return;
+    prefetch_bytes(fresh_->data() + location.offset, bytes);
+    prefetch_bytes(fresh_->data() + end_of(location) - bytes, bytes);
+  }
 }
 
 EncodedColumn ComponentReader::open_at(Location location, Type type, size_t rows, Held& held, size_t bytes) {

@@ -87,6 +87,8 @@ class ComponentReader {
   EncodedColumn open(const Index& page, size_t block, uint32_t column, Type type);
   // For a few rows of a column that the block has.
   EncodedCells open_cells(const Index& page, size_t block, uint32_t column);
+  // Says that open_cells() will soon be called for each column of the block.
+  void expect_cells(const Index& page, size_t block);
   Column read_field(const Index& page, size_t block, uint32_t column, const FieldPick& pick);
   // Says that a column which is read from now on will be wanted of the page's blocks before `end` too.
   void read_ahead_to(size_t end) { ahead_end_ = end; }

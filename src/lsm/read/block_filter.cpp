@@ -89,6 +89,22 @@ bool has_plain_order(Type type) {
   return type.layout() == Layout::kString ? type.id == TypeId::kText : type.id != TypeId::kInterval;
 }
 
+// Both ascend, and each skips ahead in turn.
+Rows rows_among(const Column& values, const Column& among) {
+  Rows rows;
+  for (size_t row = 0, next = 0; row < values.size();) {
+    next += gallop(among.size() - next,
+                   [&](size_t i) { return compare_values(among, next + i, values, row) < 0; });
+    if (next == among.size()) break;
+    row += gallop(values.size() - row,
+                  [&](size_t i) { return compare_values(values, row + i, among, next) < 0; });
+    const size_t equal = gallop(values.size() - row,
+                                [&](size_t i) { return compare_values(values, row + i, among, next) == 0; });
+    for (const size_t end = row + equal; row < end; ++row) rows.push_back(row);
+  }
+  return rows;
+}
+
 }  // namespace
 
 // Reads no column of a block twice.
@@ -172,7 +188,10 @@ Batch BlockFilter::read(Block& block, TimeRange extent) {
     for (const Bound& bound : bounds()) {
       if (bound.column >= shape_.types.size() || !has_plain_order(shape_.types[bound.column])) continue;
       if (choice && choice->count() * kKeptShare * 2 <= block.size()) break;
-      (choice ? *choice : choice.emplace(block.size())).keep_within(columns.whole(bound.column), bound);
+      if (!choice) choice.emplace(block.size());
+      const Column& values = columns.whole(bound.column);
+      bound.among&& block.is_sorted_by(bound.column) ? choice->keep_only(rows_among(values, *bound.among))
+                                                     : choice->keep_within(values, bound);
     }
     if (choice && !are_few()) blocks_to_rest_ = kRestBlocks;
   }

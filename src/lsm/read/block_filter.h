@@ -18,6 +18,7 @@ class Block {
   virtual Column read(uint32_t column, const FieldPick* pick, size_t begin, size_t end) = 0;
   // The rows that tombstones hide, in order.
   virtual Rows hidden() = 0;
+  virtual bool is_sorted_by(uint32_t /*column*/) const { return false; }
 };
 
 // Serves one cursor, and learns from its earlier blocks whether the bounds and the sieve are worth trying.

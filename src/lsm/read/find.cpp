@@ -34,7 +34,9 @@ struct Sought {
 class BlockCells {
  public:
   BlockCells(ComponentReader& reader, const Index& page, size_t block)
-      : reader_(reader), page_(page), block_(block), columns_(page.zones.columns.size()) {}
+      : reader_(reader), page_(page), block_(block), columns_(page.zones.columns.size()) {
+    reader.expect_cells(page, block);
+  }
 
   // As compare_keys(). `order` has the block's sort columns.
   int compare(std::span<const uint32_t> order, size_t row, const Batch& keys, size_t key) {

@@ -90,14 +90,17 @@ inline Rows sorted_by(const Batch& batch, std::span<const uint32_t> columns) {
 }
 
 // A column that either batch lacks is NULL there.
-inline bool equal_rows(const Batch& a, size_t a_row, const Batch& b, size_t b_row) {
-  if (a.columns.size() > b.columns.size()) return equal_rows(b, b_row, a, a_row);
+bool equal_rows(const Batch& a, size_t a_row, const Batch& b, size_t b_row, auto may_differ) {
+  if (a.columns.size() > b.columns.size()) return equal_rows(b, b_row, a, a_row, may_differ);
   for (size_t i = 0; i < b.columns.size(); ++i) {
     const bool same = i < a.columns.size() ? equal_values(a.columns[i], a_row, b.columns[i], b_row)
                                            : b.columns[i].is_null(b_row);
-    if (!same) return false;
+    if (!same && !may_differ(i)) return false;
   }
   return true;
+}
+inline bool equal_rows(const Batch& a, size_t a_row, const Batch& b, size_t b_row) {
+  return equal_rows(a, a_row, b, b_row, [](size_t /*column*/) { return false; });
 }
 
 // For two rows with one key.

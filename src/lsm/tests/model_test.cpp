@@ -496,9 +496,15 @@ class Trial {
       const Column value = batch_of({bound}).columns[bounded];
       spec.bounds.push_back({bounded, value, value});
     }
+    const Record other = bounded == 3 ? random_record(3) : bound;
+    if (bounded == 3) {
+      const Batch both = batch_of({bound, other});
+      spec.bounds.push_back({.column = 1, .among = both.columns[1].take(sorted_by(both, Rows{1}))});
+    }
     const auto out_of_bounds = [&](const Record& record) {
       return !spec.bounds.empty() &&
-             (bounded == 1 ? record.sensor != bound.sensor : record.value != bound.value);
+             (bounded == 2 ? record.value != bound.value
+                           : record.sensor != bound.sensor && record.sensor != other.sensor);
     };
 
     Records expected;

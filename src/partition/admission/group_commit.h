@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "partition/admission/commit_interval.h"
+#include "partition/admission/job_batcher.h"
 #include "partition/admission/requests_in_flight.h"
 
 namespace millrace::partition {
@@ -34,6 +35,8 @@ class GroupCommit {
   // Has the next beat wait a moment, if need be, until the result is destroyed: more rows are about to join
   // it.
   [[nodiscard]] std::shared_ptr<void> delay_beat();
+  // For the short searches that such rows need.
+  JobBatcher& searches() { return searches_; }
 
   // Calls `propose` at the next beat, unless it has been destroyed by then.
   void at_next_beat(std::weak_ptr<Callback> propose);
@@ -65,6 +68,7 @@ class GroupCommit {
   Runtime& runtime_;
   RequestsInFlight requests_;
   CommitInterval commit_interval_;
+  JobBatcher searches_{runtime_, Priority::kIntake};
   Duration relay_period_{};
   Instant relayed_at_;
   Phase phase_ = Phase::kResting;

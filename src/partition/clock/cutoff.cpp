@@ -9,6 +9,13 @@ namespace {
 
 // Every node is sent them all.
 constexpr size_t kKeptMax = 16;
+constexpr size_t kCutsMax = 16;
+
+// Has subscribers read the saved windows of these times again.
+void announce_cut(ClockRecord& record, TimeRange times) {
+  record.cut_windows.push_back({times, record.marks.seal(), true});
+  coalesce(record.cut_windows);
+}
 
 }  // namespace
 
@@ -35,8 +42,15 @@ void Cutoff::raise(Timestamp cutoff, const HoldTable& holds, const ViewDemands& 
   if (cutoff <= marks.cutoff) return;
   // These windows go back to how they were saved, and subscribers may have had them with a later change.
   if (const Timestamp from = std::max(unsaved_from(holds), marks.cutoff); from < cutoff) {
-    record_.cut_windows.push_back({{from, cutoff}, marks.seal(), true});
-    coalesce(record_.cut_windows);
+    announce_cut(record_, {from, cutoff});
+    // A saver may have found their records just now, and its heads may arrive after subscribers have read.
+    std::map<uint32_t, TimeRange>& cuts = record_.cut_while_saving;
+    if (cuts.size() == kCutsMax) {
+      const auto last = cuts.extract(std::prev(cuts.end()));
+      cuts[marks.restatements_done()] = last.mapped();
+    }
+    TimeRange& times = cuts.try_emplace(marks.restatements_done(), TimeRange{from, cutoff}).first->second;
+    times = {std::min(times.begin, from), std::max(times.end, cutoff)};
   }
   const Timestamp former = std::exchange(marks.cutoff, cutoff);
   record_.deleted_before.reset();
@@ -196,6 +210,9 @@ void Cutoff::review(const HoldTable& holds) {
     if (hold.changes == Hold::Changes::kSaved) saved = std::min(saved, hold.restated);
   }
   std::erase_if(record_.change_holds, [saved](const auto& hold) { return hold.second <= saved; });
+  for (auto& cuts = record_.cut_while_saving; !cuts.empty() && cuts.begin()->first <= saved;
+       cuts.erase(cuts.begin()))
+    announce_cut(record_, cuts.begin()->second);
   free_disk(holds);
 }
 

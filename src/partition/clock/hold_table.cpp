@@ -93,8 +93,8 @@ class Lister {
                                   : kBeginningOfTime;
     Hold hold{.changes = Hold::Changes::kSaved, .restated = saved.restated, .reach = size};
     if (windows_ != nullptr && windows_->of_rollup.contains(rollup.view))
-      hold.begins_at =
-          first_whole_start(windows_->of_rollup.at(rollup.view), std::min(rollup.from, marks_.cutoff));
+      hold.begins_at = first_whole_start(windows_->of_rollup.at(rollup.view),
+                                         std::min(rollup.from - rollup.reach, marks_.cutoff));
     hold.needed_from = std::min(std::min(due_, saved.through) - size,
                                 from_now_on(std::min(unsaved, outlook_.unchanged_before) - size));
     const bool is_behind = hold.unfollowed_from(log_) < due_ ||
@@ -210,12 +210,17 @@ class Lister {
     return name_of_view(view, watermark < (is_too_long ? due_ : due_ + size));
   }
 
+  // A lake's periods count as a view's windows, and it comes as "publication lake".
+  static std::string titled(const std::string& view) {
+    return view.starts_with("publication ") ? view : "view " + view;
+  }
+
   Name name_of_view(const std::string& view, bool waits_for_watermark) const {
-    if (!waits_for_watermark) return [&view] { return "view " + view; };
+    if (!waits_for_watermark) return [&view] { return titled(view); };
     return [&view, &record = record_] {
       const auto feed = std::ranges::find_if(
           record.feeds, [&](const auto& known) { return record.holds_watermark(known.second); });
-      return fmt::format("view {}, which waits for {}", view,
+      return fmt::format("{}, which waits for {}", titled(view),
                          feed == record.feeds.end() ? "the watermark" : "feed " + feed->first);
     };
   }

@@ -74,8 +74,8 @@ Holds::Sender Holds::take_sender(const FeedReport& report) {
 }
 
 std::set<uint64_t> Holds::hear(const FeedReport& report, Instant now, const TableOptions& options,
-                               std::optional<Timestamp> history_before) {
-  if (!order_.take_if_latest(report, now)) return {};
+                               Timestamp watermark, std::optional<Timestamp> history_before) {
+  if (!order_.take_if_latest(report, now, watermark)) return {};
   const Sender before = take_sender(report);
   const bool was_holding = before.is_inherited && !before.holds.begin()->second.has_timed_out;
   Sender sender{now, kPatience};
@@ -120,6 +120,18 @@ std::set<uint64_t> Holds::hear(const FeedReport& report, Instant now, const Tabl
   // This may have been the end of an old write, whose client is about to begin another.
   begin_turn_if_due(now);
   return deferred;
+}
+
+Absence Holds::hear(const UnheardWrite& write, Instant now, Timestamp watermark) {
+  if (!order_.has_heard(write.sender, write.senders_age)) {
+    Sender& sender = feeds_[write.feed][write.sender];
+    sender.heard_at = now;
+    sender.patience = std::max(sender.patience, kPatience);
+    sender.is_gone = false;
+    sender.holds.try_emplace(kSenderItself, Hold{now});
+  }
+  return {write.feed.empty() ? std::string(kWrites) : write.feed, write.taken_at,
+          order_.take(write.sender, write.senders_age, now, watermark).unheard_through};
 }
 
 void Holds::note_progress(const FeedReport& report, std::optional<Timestamp> progress) {

@@ -33,7 +33,10 @@ class Holds {
   // A stream whose typical time is before `history_before` is loading history. Returns the requests that must
   // not begin yet.
   std::set<uint64_t> hear(const FeedReport& report, Instant now, const TableOptions& options,
-                          std::optional<Timestamp> history_before);
+                          Timestamp watermark, std::optional<Timestamp> history_before);
+  // Holds the watermark as an inherited sender does, unless its sender has reported since. Returns the times
+  // that have been passed already.
+  Absence hear(const UnheardWrite& write, Instant now, Timestamp watermark);
   // Call before a report raises its feed's progress from `progress`.
   void note_progress(const FeedReport& report, std::optional<Timestamp> progress);
   // Whether another sender has reported progress while one of FeedReport::failed ran. Call before hear().
@@ -74,7 +77,7 @@ class Holds {
   };
   struct Sender {
     Instant heard_at;
-    Duration patience;
+    Duration patience{};
     bool is_inherited = false;  // From the last leader.
     bool is_gone = false;
     std::map<uint64_t, Hold> holds;

@@ -94,6 +94,8 @@ struct NodeReport {
   Since<7> since_7;
   Retired<uint64_t, 8> boot_id;
   Retired<Duration, 8> time_since_boot;
+  Since<8> since_8;
+  UnheardWrites unheard;  // By `leads`, so that the report which makes them available has these too.
 };
 
 // From a clock that does not rest, to a node that has not reported.
@@ -278,10 +280,15 @@ struct ClockCommand {
     bool has_advanced = false;
     uint64_t catalog_version = UINT64_MAX;
   };
-  using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
-                              Lose, NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall,
-                              ClaimPublication, NotePublished, NoteErasedWindows, HoldRecords, ReleaseRecords,
-                              NoteEmptyTime, ConfirmTime, BeginErasure, EndErasure, NoteFollowed>;
+  // Since layout 8, from a partition's leader.
+  struct NoteUnheard {
+    UnheardWrites writes;
+  };
+  using Action =
+      std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire, Lose,
+                   NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall, ClaimPublication,
+                   NotePublished, NoteErasedWindows, HoldRecords, ReleaseRecords, NoteEmptyTime, ConfirmTime,
+                   BeginErasure, EndErasure, NoteFollowed, NoteUnheard>;
 
   struct Answer {
     ClockReading reading;

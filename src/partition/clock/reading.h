@@ -63,8 +63,9 @@ struct ClockState {
   // Whether the watermark makes records late: true from the first view or CALL seal.
   bool sealing = false;
   // Records before this are gone for reads. It moves only to just past the newest of them, so that a longer
-  // retention can take any record which is not perhaps a resend of one of those. It goes on to the end of a
-  // stacked view's window, before retention takes the saved windows in that.
+  // retention can take any record which is not perhaps a resend of one of those. Under a view of rows it goes
+  // on to the next whole second. It also goes on to the end of a stacked view's window, before retention
+  // takes the saved windows in that.
   Timestamp cutoff = kBeginningOfTime;
   std::vector<Absence> absences;
   RestatementLog restatements;

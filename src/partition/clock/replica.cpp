@@ -317,12 +317,14 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
                              std::ranges::count(group_->group().members().voters, request.report.node) > 0;
   term->node_reports.hear(request.report, runtime_.now(), is_extra(request.report.node, poll_));
   term->timekeeper.hear_of_node(request.report);
+  term->timekeeper.hear(request.report.unheard, runtime_.now());
   if (request.known_version > committed_.version)
     term->timekeeper.restatements().hear_of_later_reading(request.known_version);
   for (const NodeReport& report : request.passed_on) {
     term->hear_options(report.views);
     term->node_reports.hear(report, runtime_.now(), is_extra(report.node, poll_));
     term->timekeeper.hear_of_node(report);
+    term->timekeeper.hear(report.unheard, runtime_.now());
   }
   if (!knew_time || !knew_options) progress_.notify();
   if (term->timekeeper.restatements().can_go_on(term->node_reports, runtime_.now()) &&

@@ -15,29 +15,46 @@ inline void note_senders_age(FeedReport& report, Duration age) { report.renewed_
 
 class ReportOrder {
  public:
+  // What has been heard of a sender, from itself or from partitions.
+  struct Latest {
+    Duration age = Duration::min();
+    Timestamp unheard_through = kBeginningOfTime;  // The watermark when its last silence ended.
+  };
+
   explicit ReportOrder(Instant now) : recent_since_(now) {}
 
   // Whether no later report of its sender has been heard. A report without an age counts as the latest.
-  bool take_if_latest(const FeedReport& report, Instant now) {
+  bool take_if_latest(const FeedReport& report, Instant now, Timestamp watermark) {
+    const auto age = report.renewed_ago.find(kSenderItself);
+    return age == report.renewed_ago.end() ||
+           take(report.sender, age->second, now, watermark).age == age->second;
+  }
+
+  Latest take(uint64_t sender, Duration age, Instant now, Timestamp watermark) {
     if (now - recent_since_ >= kRemembered) {
       earlier_ = std::exchange(recent_, {});
       recent_since_ = now;
     }
-    const auto age = report.renewed_ago.find(kSenderItself);
-    if (age == report.renewed_ago.end()) return true;
-    recent_.insert(earlier_.extract(report.sender));
-    Duration& latest = recent_[report.sender];
-    latest = std::max(latest, age->second);
-    return latest == age->second;
+    recent_.insert(earlier_.extract(sender));
+    Latest& latest = recent_[sender];
+    if (age > latest.age + kSilenceMin) latest.unheard_through = watermark;
+    latest.age = std::max(latest.age, age);
+    return latest;
+  }
+
+  bool has_heard(uint64_t sender, Duration age) const {
+    const auto& some = recent_.contains(sender) ? recent_ : earlier_;
+    return some.contains(sender) && some.at(sender).age >= age;
   }
 
  private:
   // A sender is remembered for at least this long. A link that is silent is closed much sooner.
   static constexpr Duration kRemembered = 1min;
+  // A sender tries for longer than this before it writes unheard.
+  static constexpr Duration kSilenceMin = 1s;
 
-  // The senders' ages in their latest reports.
-  std::map<uint64_t, Duration> recent_;
-  std::map<uint64_t, Duration> earlier_;
+  std::map<uint64_t, Latest> recent_;
+  std::map<uint64_t, Latest> earlier_;
   Instant recent_since_;
 };
 

@@ -41,6 +41,9 @@ void Restatements::advance(const Moment& moment) {
     record_.has_new_meaning = true;
   }
   if (std::exchange(record_.last_loss, moment.last_loss) != moment.last_loss) add_precaution(moment);
+  // The other half is for the restatement itself, and for the lake's write.
+  const auto& windows = moment.views.window_ends.views;
+  period_max_ = windows ? windows->changes_due_within / 2 : kWidePeriod;
   ClockState& marks = record_.marks;
   if (moment.options.allowed_lateness != 0s) {
     marks.late_records_are_restated = false;
@@ -177,7 +180,7 @@ void Restatements::follow_partitions(const NodeReports& node_reports, Instant no
 void Restatements::issue(Instant now) {
   log().issued = std::max(log().issued, numbers_lost_through_) + 1;
   if (now - kPeriod > next_due_at_) wide_in_a_row_ = 0;
-  next_due_at_ = now + (wide_in_a_row_ >= kWideInARowMax ? kWidePeriod : kPeriod);
+  next_due_at_ = now + std::min(wide_in_a_row_ >= kWideInARowMax ? kWidePeriod : kPeriod, period_max_);
 }
 
 void Restatements::finish(std::vector<Change> changes) {

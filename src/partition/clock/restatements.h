@@ -64,7 +64,8 @@ class Restatements {
   bool has_gone_back_ = false;
   uint32_t numbers_lost_through_ = 0;  // Of restatements that this clock issued and forgot.
   Instant next_due_at_;
-  size_t wide_in_a_row_ = 0;  // With no pause between them.
+  size_t wide_in_a_row_ = 0;           // With no pause between them.
+  Duration period_max_ = kWidePeriod;  // Shorter if a lake cannot wait so long.
 };
 
 }  // namespace millrace::partition

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "partition/table/reach.h"
+
 namespace millrace::partition {
 
 const RollupMark* RollupMarks::of_view(uint32_t view) const {
@@ -12,12 +14,13 @@ const RollupMark* RollupMarks::of_view(uint32_t view) const {
 void RollupMarks::follow(std::vector<RollupMark> wanted, Timestamp cutoff) {
   for (RollupMark& rollup : wanted) {
     const auto known = std::ranges::find(all_, rollup.saved_in, &RollupMark::saved_in);
-    if (rollup.needs_records) rollup.from = std::min(rollup.from, cutoff);
+    const Timestamp computable_from = whole_from(cutoff, rollup.reach);
+    if (rollup.needs_records) rollup.from = std::min(rollup.from, computable_from);
     if (known != all_.end()) rollup.from = known->from;
     const RollupMark before = known == all_.end() ? RollupMark{} : *known;
     rollup.saved = before.saved;
     rollup.written = before.written;
-    rollup.old_meaning_before = rollup.meaning > before.meaning ? cutoff : before.old_meaning_before;
+    rollup.old_meaning_before = rollup.meaning > before.meaning ? computable_from : before.old_meaning_before;
   }
   all_ = std::move(wanted);
 }
@@ -39,6 +42,7 @@ Timestamp RollupMarks::frozen_before(Timestamp cutoff, const WindowEnds& ends) c
 
 Timestamp RollupMarks::frozen_before(const RollupMark& rollup, Timestamp cutoff,
                                      const WindowEnds& ends) const {
+  cutoff = whole_from(cutoff, rollup.reach);
   if (!rollup.needs_records) {
     // It lacks only what expired before its source became a roll-up.
     const auto stack = std::ranges::find(ends.stacks, rollup.view, &WindowEnds::Stack::view);

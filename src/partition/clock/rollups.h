@@ -38,6 +38,8 @@ struct RollupMark {
   // From the end of the first window that was saved to that of the last, once a saver has told.
   std::optional<TimeRange> written;
   Retired<std::optional<Timestamp>, 8> settled;
+  Since<8> since_8;
+  Duration reach{};  // Its view's. `window_size` includes it.
 
   bool operator==(const RollupMark&) const = default;
 };

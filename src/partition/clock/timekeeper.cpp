@@ -11,6 +11,8 @@ Timekeeper::Timekeeper(ClockRecord record, Instant now)
       restatements_(*record_, now) {}
 
 void Timekeeper::perform(const ClockCommand::Action& action, const Moment& moment) {
+  if (const auto* unheard = std::get_if<ClockCommand::NoteUnheard>(&action))
+    hear(unheard->writes, moment.now);
   advance(moment);
   std::visit(
       [&]<class Command>(const Command& command) {
@@ -20,7 +22,8 @@ void Timekeeper::perform(const ClockCommand::Action& action, const Moment& momen
           retention_.apply(command, moment);
         } else if constexpr (std::is_same_v<Command, ClockCommand::ConfirmTime>) {
           time_->confirm(command.time, moment);
-        } else if constexpr (!std::is_same_v<Command, ClockCommand::Read>) {
+        } else if constexpr (!std::is_same_v<Command, ClockCommand::Read> &&
+                             !std::is_same_v<Command, ClockCommand::NoteUnheard>) {
           restatements_.apply(command, moment);
         }
       },

@@ -24,6 +24,7 @@ class Timekeeper {
   void perform(const ClockCommand::Action& action, const Moment& moment);
 
   void hear_of_node(const NodeReport& report);
+  void hear(const UnheardWrites& writes, Instant now) { watermark_.hear(writes, now); }
   // Derives the watermark, and what is to expire, from all that has been heard.
   void advance(const Moment& moment);
 

@@ -10,7 +10,8 @@
 
 namespace millrace::partition {
 
-// Each node makes its own from the catalog, so it is not encoded.
+// Each node makes its own from the catalog, so it is not encoded. Here, and in every size that the clock is
+// told, a window includes its view's reach: it begins with the first record that it depends on.
 struct ViewWindows {
   // Where a cutoff divides one view's windows.
   struct Division {
@@ -51,6 +52,10 @@ struct ViewWindows {
   std::vector<Kind> kinds;
   std::map<uint32_t, Divide> of_rollup;          // By the id of the view's plan.
   std::map<uint32_t, Published> of_publication;  // By the publication's id.
+  // The shortest time in which one of the table's lakes must have a change.
+  Duration changes_due_within = Duration::max();
+  // A view of rows goes by seconds, and must show every record that the table has. So retention cuts none.
+  bool keeps_seconds_whole = false;
 };
 
 }  // namespace millrace::partition

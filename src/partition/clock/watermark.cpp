@@ -88,6 +88,16 @@ ReportReceipt Watermark::hear(const FeedReport& report, const Moment& moment) {
   return receipt;
 }
 
+void Watermark::hear(const UnheardWrites& writes, Instant now) {
+  for (const UnheardWrite& write : writes) {
+    // The watermark waits for such a feed's progress anyway, or finals name it.
+    const auto known = record_.feeds.find(write.feed);
+    if (known != record_.feeds.end() && known->second.state != FeedState::kClosed) continue;
+    Absence passed = holds_.hear(write, now, record_.marks.watermark.value_or(kBeginningOfTime));
+    if (record_.marks.sealing) add_ended_absence(std::move(passed));
+  }
+}
+
 // Opens the report's feed if need be. Returns false if the report is out of date, or does not wake its feed.
 bool Watermark::take_word(const FeedReport& report, const Moment& moment) {
   if (report.feed.empty()) {
@@ -131,7 +141,8 @@ std::set<uint64_t> Watermark::hear_of_writes(const FeedReport& report, const Mom
       add_ended_absence({report.feed, record_.marks.watermark.value_or(kBeginningOfTime), *feed.progress});
     if (report.has_progress()) holds_.note_progress(report, feed.progress);
   }
-  return holds_.hear(report, moment.now, moment.options, history_before);
+  return holds_.hear(report, moment.now, moment.options, record_.marks.watermark.value_or(kBeginningOfTime),
+                     history_before);
 }
 
 Refusals Watermark::hear_of_progress(const FeedReport& report, const Moment& moment) {

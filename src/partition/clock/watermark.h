@@ -23,6 +23,7 @@ class Watermark {
   Watermark(ClockRecord& record, const ConfirmedTime& time, Instant now);
 
   ReportReceipt hear(const FeedReport& report, const Moment& moment);
+  void hear(const UnheardWrites& writes, Instant now);
   void advance(const Moment& moment);
   bool waits_for_writes() const { return waits_for_writes_; }
 

@@ -14,6 +14,8 @@ namespace millrace::partition {
 namespace {
 
 constexpr Duration kReadWaitMax = 1s;
+// An unheard write has waited for the clock once already.
+constexpr Duration kTellingPatience = 100ms;
 // Slices stay in memory for this long after the watermark has passed them, since that is when mergers come
 // for their last rows.
 constexpr Duration kSettleDelay = 3s;
@@ -27,6 +29,15 @@ constexpr size_t kNarrowRowBytes = 256;
 size_t bytes_of(const WriteRows& request) {
   return request.frames.size() + request.feeds.bytes() + aside_bytes_of(request.spellings, request.reading) +
          (request.replacements ? request.replacements->memory_bytes() : 0);
+}
+
+UnheardWrites taken_unheard(const HostedTable::Replicas& replicas) {
+  UnheardWrites all;
+  for (const auto& [id, replica] : replicas) {
+    if (replica->leader() == nullptr) continue;
+    for (const UnheardWrite& write : replica->leader()->header().unheard) add_unheard(all, write);
+  }
+  return all;
 }
 
 }  // namespace
@@ -192,6 +203,7 @@ void HostedTable::follow_dimensions(ColocatedDimensions colocated, std::shared_p
 void HostedTable::destroy(lsm::TrashBatch& trash) {
   tasks_.cancel();
   dimension_watch_.cancel();
+  telling_.cancel();
   for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->destroy(trash);
   if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy(trash);
   for (const std::shared_ptr<ShardGroup>& group : std::exchange(shard_groups_, {})) {
@@ -254,10 +266,14 @@ NodeReport HostedTable::describe() const {
     report.last_seal = std::max(report.last_seal, header.seal);
     report.last_restated = std::max(report.last_restated, header.restated);
     report.logs.push_back(replica->leading());
+    for (const UnheardWrite& write : replica->leader()->header().unheard) add_unheard(report.unheard, write);
     if (header.shown_from() >= edge) continue;
     if (const auto expiring = replica->store().records().snapshot().extent({header.shown_from(), edge}))
       report.expiring_end = std::max(report.expiring_end, expiring->end);
   }
+  if (const auto& windows = views_.window_ends.views;
+      windows && windows->keeps_seconds_whole && report.expiring_end > kBeginningOfTime)
+    report.expiring_end = floor_to(report.expiring_end - 1us, 1s) + 1s;
   // The next restatement starts only when the clock has heard all of this one, so a mix is never used.
   coalesce(report.changed, RestatementLog::kLimits.changes_per_entry);
   return report;
@@ -292,6 +308,7 @@ Task<> HostedTable::follow_clock() {
     co_await context_.clock->changed().wait();
     set_resting(context_.clock->rests());
     for (const auto& [id, replica] : replicas_) replica->follow_clock();
+    if (telling_.size() == 0 && !taken_unheard(replicas_).empty()) telling_.spawn(tell_of_all_taken());
 
     const Instant now = context_.runtime.now();
     const std::optional<Timestamp> watermark = context_.clock->reading().marks.watermark;
@@ -339,6 +356,14 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   const auto is_stalled = [&](PartitionId partition) {
     return is_edit && leader_of(id, partition) != nullptr && leader_of(id, partition)->is_stalled();
   };
+  UnheardWrites unheard = std::exchange(request.unheard, {});
+  if (!leads_any || id != table()->id) unheard.clear();
+  for (UnheardWrite& write : unheard) {
+    check_feed_name(write.feed);
+    write.taken_at = kEndOfTime;
+  }
+  if (!unheard.empty() && clock()->in_touch() && co_await tell_clock(unheard, kTellingPatience))
+    unheard.clear();
   const bool can_judge = leads_any && !std::ranges::all_of(partitions, is_stalled) &&
                          (closing_tables_.empty() || co_await find_closed_time());
   AdmissionQueue::Place place = can_judge ? co_await await_turn(request, sender, rows) : nullptr;
@@ -350,11 +375,22 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   }
 
   const std::shared_ptr<void> admitted = context_.group_commit.admit(rows, request.batch_rows);
+  check_dropped_columns(*table(id), request.epoch, request.dropped_columns);
   const Future<Outcomes> answer(context_.runtime);
   std::vector<RowFrame> frames = RowFrame::all_in(request.frames.view());
   auto write = std::make_shared<Write>(*table(id), std::move(request), std::move(frames), answer);
   if (!is_trusted) write->check_values(table(id)->rules);
   write->place = std::move(place);
+  for (UnheardWrite& taken : unheard) {
+    taken.taken_at = clock()->reading().marks.watermark.value_or(kBeginningOfTime);
+    for (const PartitionId partition : partitions) {
+      if (Leader* leader = leader_of(id, partition))
+        leader->amend([&](PartitionState& header) {
+          taken.taken_at = std::max(taken.taken_at, header.seal);
+          add_unheard(header.unheard, taken);
+        });
+    }
+  }
   submit(id, std::exchange(write, nullptr), partitions);
   Outcomes outcomes = co_await answer;
   if (outcomes.is_fenced) throw Error(WriteRows::kFenced, "a newer writer has taken over");
@@ -516,8 +552,65 @@ Task<Views> HostedTable::read(TableId table, std::vector<PartitionId> partitions
   for (const PartitionId partition : partitions) reads.push_back(read_one(partition));
   co_await when_all(context_.runtime, std::move(reads));
   std::ranges::sort(views.served, {}, &Snapshot::partition);
-  if (level.sealed_through > kBeginningOfTime) co_await record_changes(views);
+  if (level.sealed_through > kBeginningOfTime) {
+    co_await record_unheard(views, level.sealed_through);
+    co_await record_changes(views);
+  }
   co_return views;
+}
+
+Task<std::optional<uint64_t>> HostedTable::tell_clock(UnheardWrites writes, Duration patience) {
+  const auto make_request = [&] { return ClockCommand{table()->id, ClockCommand::NoteUnheard{writes}}; };
+  const auto answer = co_await ask_role(router_, table()->id, kClock, patience, 2 * patience, make_request);
+  co_return answer ? std::optional(answer->reading.version) : std::nullopt;
+}
+
+Task<std::optional<uint64_t>> HostedTable::tell_of_taken(UnheardWrites writes) {
+  const std::optional<uint64_t> version = co_await tell_clock(writes, kReadWaitMax);
+  if (!version) co_return version;
+  const auto is_told = [&](const UnheardWrite& taken) {
+    return std::ranges::any_of(writes, [&](const UnheardWrite& told) {
+      return told.sender == taken.sender && told.senders_age >= taken.senders_age &&
+             told.taken_at <= taken.taken_at;
+    });
+  };
+  for (const auto& [id, replica] : replicas_) {
+    if (Leader* leader = replica->leader();
+        leader != nullptr && std::ranges::any_of(leader->header().unheard, is_told))
+      leader->amend([&](PartitionState& header) {
+        std::erase_if(header.unheard, is_told);
+        header.unheard_told_in = *version;
+      });
+  }
+  co_return version;
+}
+
+Task<> HostedTable::tell_of_all_taken() {
+  try {
+    co_await tell_of_taken(taken_unheard(replicas_));
+  } catch (const Error& error) {
+    note_if_unexpected(router_.runtime().metrics(), error,
+                       {sqlstate::kUndefinedTable, sqlstate::kUnavailable});
+  }
+}
+
+// A final gets no time that a write may still reach, until the clock knows of that write.
+Task<> HostedTable::record_unheard(Views& views, Timestamp sealed_through) {
+  const auto is_passed = [&](const Snapshot& view) {
+    return std::ranges::any_of(view.header.unheard,
+                               [&](const UnheardWrite& write) { return write.taken_at < sealed_through; });
+  };
+  UnheardWrites writes;
+  for (const Snapshot& view : views.served | std::views::filter(is_passed))
+    std::ranges::copy(view.header.unheard, std::back_inserter(writes));
+  if (writes.empty()) co_return;
+  if (const std::optional<uint64_t> version = co_await tell_of_taken(std::move(writes))) {
+    for (Snapshot& view : views.served) view.header.unheard_told_in = *version;
+    co_return;
+  }
+  for (const Snapshot& view : views.served | std::views::filter(is_passed))
+    views.redirected.push_back(redirect(view.partition));
+  std::erase_if(views.served, is_passed);
 }
 
 // A final counts no change that its partition could lose without the clock's noticing.

@@ -63,6 +63,13 @@ class HostedTable {
   Leader* leader_of(TableId table, PartitionId partition) const;
   Task<AdmissionQueue::Place> await_turn(WriteRows& request, const Address& sender, size_t rows);
   void submit(TableId table, const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions);
+  // These two return whether the clock has committed what they tell it.
+  // These return the version of the first reading that is sure to know, or nothing if the clock is out of
+  // reach.
+  Task<std::optional<uint64_t>> tell_clock(UnheardWrites writes, Duration patience);
+  Task<std::optional<uint64_t>> tell_of_taken(UnheardWrites writes);
+  Task<> tell_of_all_taken();
+  Task<> record_unheard(Views& views, Timestamp sealed_through);
   Task<> record_changes(Views& views);
   Timestamp expiring_before() const;
   NodeReport describe() const;
@@ -89,6 +96,7 @@ class HostedTable {
   std::vector<TablePtr> closing_tables_;
   TaskScope tasks_;
   TaskScope dimension_watch_;
+  TaskScope telling_;
 };
 
 }  // namespace millrace::partition

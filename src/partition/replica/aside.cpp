@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "column/dropped.h"
 #include "format/printable.h"
 #include "format/readers/invalid_key.h"
 #include "format/scan.h"
@@ -101,14 +102,22 @@ format::MovedFields::Moved move_fields(const format::MovedFields& fields, const 
   });
 }
 
-// A record is the same whether a field is in the open column or has its own.
-std::vector<Int128> digests_in(const Batch& stored, const std::optional<format::MovedFields>& fields) {
+// A record is the same whether a field is in the open column or has its own, and whatever it has in a column
+// that has been dropped. A record's former values are never a repeat, so those keep their digests.
+std::vector<Int128> digests_in(const Batch& stored, const std::optional<format::MovedFields>& fields,
+                               const Schema& columns) {
   const auto as_stored = stored.columns[kDigest].as<Int128>();
   std::vector<Int128> digests(as_stored.begin(), as_stored.end());
-  if (!fields) return digests;
-  const format::MovedFields::Moved moved = move_fields(*fields, records_in(stored), stored.columns[kRaw]);
-  for (const uint32_t row : moved.changed)
-    digests[row] = digest_of(content_of(moved.records, row), reason_at(stored, row));
+  const bool has_dropped = count_dropped(columns) > 0;
+  if (!fields && !has_dropped) return digests;
+  format::MovedFields::Moved moved{records_in(stored)};
+  if (fields) moved = move_fields(*fields, moved.records, stored.columns[kRaw]);
+  const Batch records = without_dropped_values(std::move(moved.records), columns);
+  for (const uint32_t row : has_dropped ? lsm::consecutive(stored.rows) : moved.changed) {
+    if (const Outcome reason = reason_at(stored, row);
+        reason != Outcome::kInvalid && reason < Outcome::kReplaced)
+      digests[row] = digest_of(content_of(records, row), reason);
+  }
   return digests;
 }
 
@@ -195,7 +204,8 @@ void AsideWriter::add_heading(Outcome reason, std::string_view feed, const Buffe
 }
 
 AsideReader::AsideReader(const TableDef& table, const Snapshot& view, size_t bytes_max)
-    : event_time_(table.event_time),
+    : columns_(table.schema),
+      event_time_(table.event_time),
       view_(view),
       spec_(all_columns_from(view.header.aside_cutoff(), table)),
       repeats_(bytes_max) {
@@ -206,7 +216,7 @@ AsideReader::AsideReader(const TableDef& table, const Snapshot& view, size_t byt
 
 void AsideReader::start_pass() {
   lsm::ScanSpec spec = spec_;
-  if (!knows_repeats_ && !moved_fields_)
+  if (!knows_repeats_ && !moved_fields_ && count_dropped(columns_) == 0)
     spec.columns.resize(1 + (view_.header.moved.empty() ? kDigest : kFirstOfTable + event_time_));
   cursors_ = view_.aside.scan(spec);
   std::ranges::reverse(cursors_);
@@ -221,7 +231,7 @@ std::optional<Batch> AsideReader::next_stored() {
 }
 
 void AsideReader::note_repeats(const Batch& stored) {
-  const std::vector<Int128> digests = digests_in(stored, moved_fields_);
+  const std::vector<Int128> digests = digests_in(stored, moved_fields_, columns_);
   const auto arrivals = stored.columns[kAt].as<int64_t>();
   for (uint32_t row = 0; row < stored.rows; ++row, ++rows_read_) {
     if (!was_moved(view_.header, stored, event_time_, row))

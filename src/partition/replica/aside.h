@@ -57,6 +57,7 @@ class AsideReader : public lsm::Cursor {
   std::optional<Batch> next_stored();
   void note_repeats(const Batch& stored);
 
+  Schema columns_;
   uint32_t event_time_;
   std::optional<format::MovedFields> moved_fields_;
   Snapshot view_;

@@ -9,6 +9,8 @@ namespace {
 
 // Entries that come during a search are read on a worker, but the last few must be on the event loop.
 constexpr int kRoundsOnWorker = 3;
+// A small change takes effect at a beat, and so shares its syncs and messages. A load would be slowed down.
+constexpr size_t kKeysAwaitingBeatMax = 256;
 constexpr Duration kRetryPause = 100ms;
 
 }  // namespace
@@ -146,6 +148,8 @@ Task<> ColocatedLeaders::rejoin(Led& led) {
   const ColocatedStore& store = *partition_.store_.colocated(led.id);
   const Timestamp from = attached(led.id)->pending_from;
   const JoinSides sides = attached(led.id)->sides;
+  size_t changed_keys = 0;
+  for (const Batch& keys : store.pending_keys()) changed_keys += keys.rows;
   const auto search = std::make_shared<RejoinSearch>(
       *partition_.context_.table, records.shape().types, records.snapshot(),
       RejoinSearch::Change{store.rows.records().shape().types, from, store.in_effect(), store.cache.state(),
@@ -161,6 +165,7 @@ Task<> ColocatedLeaders::rejoin(Led& led) {
       for (const auto& [index, logged] : entries) search->add_entry(logged, true);
     });
   }
+  if (changed_keys <= kKeysAwaitingBeatMax) co_await partition_.context_.group_commit.next_beat();
   while (!partition_.group_.leading() || partition_.group_.is_exhausted())
     co_await sleep(runtime, kRetryPause);
   for (const auto& [index, logged] : std::exchange(led.unsearched, {})) search->add_entry(logged, false);

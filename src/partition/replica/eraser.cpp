@@ -394,10 +394,12 @@ Task<> Eraser::carry_out(ErasureCommand::EraseInvalid invalid, Answer& answer) {
   const TablePtr table = context_.table;
   const Timestamp made_at = invalid.of.made_at;
   for (uint64_t rows = kInvalidRowsMax; rows == kInvalidRowsMax; answer.rows += rows) {
-    const Batch texts = co_await offload(context_.runtime, Priority::kScan,
-                                         [table, keys = invalid.of.keys, aside = store_.aside().snapshot()] {
-                                           return rules_for_texts(*table, aside, keys);
-                                         });
+    TextRules found = co_await offload(context_.runtime, Priority::kScan,
+                                       [table, invalid, aside = store_.aside().snapshot()] {
+                                         return rules_for_texts(*table, aside, invalid);
+                                       });
+    answer.causes_of_parts.merge(found.causes_of_parts);
+    const Batch texts = std::move(found.rules);
     if (texts.rows == 0) break;
     if (through_ == nullptr) {
       co_await log_texts(texts, made_at);

@@ -1,6 +1,7 @@
 #include "partition/replica/erasure_plan.h"
 
 #include "column/flags.h"
+#include "format/readers/invalid_key.h"
 #include "lsm/erasure.h"
 #include "lsm/rows/receipts.h"
 #include "lsm/rows/tombstones.h"
@@ -66,6 +67,11 @@ class RemovedRows {
   TimeCover& marked_;
   bool is_full_ = false;
 };
+
+// Whether an invalid row is of a Kafka message, and does not say that it is one of several.
+bool may_be_unmarked_part(std::string_view cause) {
+  return cause.starts_with("offset ") && !format::names_a_part(cause);
+}
 
 Batch rule_rows(const Batch& keys, lsm::RuleTerms terms) {
   BatchBuilder rules(lsm::RuleTerms::after(types_of(keys)));
@@ -235,7 +241,10 @@ lsm::Erasure in_aside(const TableDef& table, const lsm::Erasure& of_records, Tim
       0, {{.end = set_aside_before}}, {in_aside(table, rules.shape()), rows.view()}, of_records.begins_sweep};
 }
 
-Batch rules_for_texts(const TableDef& table, const lsm::Snapshot& aside, const Batch& keys) {
+TextRules rules_for_texts(const TableDef& table, const lsm::Snapshot& aside,
+                          const ErasureCommand::EraseInvalid& command) {
+  const Batch& keys = command.of.keys;
+  std::set<std::string> spared;
   const lsm::ErasedKeys hasher(table.erasure_secret);
   std::optional<Mentions> mentions;
   std::set<int64_t> digests;
@@ -243,13 +252,20 @@ Batch rules_for_texts(const TableDef& table, const lsm::Snapshot& aside, const B
   for_each_invalid(table, aside, [&](const InvalidRow& row) {
     if (rules.size() == kInvalidRowsMax) return;
     if (!mentions) mentions.emplace(table, keys);
-    const std::optional<uint32_t> key =
+    std::optional<uint32_t> key =
         row.key ? mentions->place_of(*row.key) : mentions->key_in(row.raw, row.cause);
+    const bool may_be_part = !row.key && may_be_unmarked_part(row.cause);
+    if (may_be_part && !format::may_be_cut(row.raw)) {
+      if (command.causes_of_parts.contains(std::string(row.cause))) key = key.value_or(0);
+    } else if (may_be_part && key && command.spares_parts) {
+      spared.emplace(row.cause);
+      return;
+    }
     if (!key) return;
     if (const int64_t digest = hasher.text_digest(row.raw); digests.insert(digest).second)
       lsm::RuleTerms::for_text(digest).add_with_key(rules, keys, *key);
   });
-  return rules.view();
+  return {rules.view(), std::move(spared)};
 }
 
 lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& text_rules) {

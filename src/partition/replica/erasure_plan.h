@@ -45,8 +45,13 @@ lsm::Erasure in_aside(const TableDef& table, const lsm::Erasure& of_records, Tim
 
 inline constexpr size_t kInvalidRowsMax = 32 << 10;
 // Rules for the records' tree, from lsm::RuleTerms::for_text(): of up to so many texts of invalid rows that
-// have one of the keys, or have none and mention one. It reads them all, as does the next.
-Batch rules_for_texts(const TableDef& table, const lsm::Snapshot& aside, const Batch& keys);
+// have one of the keys, or have none and mention one. It reads them all, as does plan_for_invalid().
+struct TextRules {
+  Batch rules;
+  std::set<std::string> causes_of_parts;  // As in ErasureCommand::Answer.
+};
+TextRules rules_for_texts(const TableDef& table, const lsm::Snapshot& aside,
+                          const ErasureCommand::EraseInvalid& command);
 // For the tree of the rows that are set aside: covers up to so many invalid rows with those texts.
 lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& text_rules);
 

@@ -28,6 +28,8 @@ PartitionState transplanted(PartitionState saved, const PartitionState& present)
   saved.led_in = present.led_in;
   saved.read_mark = present.read_mark;
   saved.doubted_in = present.doubted_in;
+  saved.unheard = present.unheard;
+  saved.unheard_told_in = present.unheard_told_in;
   saved.erasures = present.erasures;
   for (DimensionVersion& version : saved.small_dimensions) version = version.as_restored();
   saved.rejoined = present.rejoined;

@@ -156,7 +156,7 @@ void LateRows::put(std::span<const Row> rows, std::span<const Type> types, Times
   const auto end_run = [&] {
     if (run.empty()) return;
     const Write& write = *first_of_run->write;
-    append_from_frame(write.rows.frames()[first_of_run->frame], run, write.types, record, kept);
+    append_from_frame(write.rows.frames()[first_of_run->frame], run, write.types, record, types.size(), kept);
     run.clear();
   };
   for (const Row& row : rows) {

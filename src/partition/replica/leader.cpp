@@ -26,6 +26,8 @@ constexpr size_t kCopyingBytes = 16 << 20;
 constexpr size_t kLargeCopiesBytes = 1 << 20;
 // The beat does not wait for a longer search, which would probably miss it anyway.
 constexpr size_t kAwaitedSearchRowsMax = 1024;
+// Such a search takes about a millisecond, unless it waits for the disk.
+constexpr size_t kBatchedSearchRowsMax = 64;
 // Without versions a search is for the odd straggler or repeat, for which all other rows should not wait
 // long.
 constexpr Duration kAwaitedWithoutVersions = 3ms;
@@ -289,8 +291,11 @@ Bytes Leader::note_changes(const LateRows& late) {
 // Returns Entry::open_changes. Call it before note_changes().
 Bytes Leader::note_open_changes(const LateRows& late) const {
   if (header_.read_mark <= header_.seal) return {};
-  LoggedChanges logged =
-      late.logged_open(store_.records().shape().types, context_.change_logs->open.tuning.open_rows_max);
+  // Rows that are only marked have every leader read all open time again, so that is left to a flood.
+  constexpr size_t kRowsInFloodMax = 4096;
+  const size_t rows_max = std::min(context_.change_logs->open.tuning.open_rows_max,
+                                   store_.open_change_log().is_half_full() ? kRowsInFloodMax : SIZE_MAX);
+  LoggedChanges logged = late.logged_open(store_.records().shape().types, rows_max);
   small_dimensions_.mark_open_differences(logged, {header_.seal, header_.read_mark});
   return logged.empty() ? Bytes() : encoded(logged);
 }
@@ -592,19 +597,22 @@ Task<std::weak_ptr<const Batch>> Leader::search_for_waiting() {
   // One search for all, so that the longer the queue, the more rows share each block that is read.
   lsm::Probe probe = probe_of(parts, store_.records().shape().types);
   if (probe.rows.rows > kAwaitedSearchRowsMax) delaying_beat = nullptr;
+  const bool is_short = probe.rows.rows <= kBatchedSearchRowsMax;
   probe.wants_stored = context_.table->options.version_column.has_value();
   const Timer timer = probe.wants_stored
                           ? nullptr
                           : context_.runtime.after(kAwaitedWithoutVersions, [&] { delaying_beat = nullptr; });
-  auto search = [snapshot, probe = std::move(probe)] { return snapshot.find(probe); };
-
-  std::vector<lsm::Finding> found;
+  const auto result = std::make_shared<std::vector<lsm::Finding>>();
+  auto search = [snapshot, probe = std::move(probe), result] { *result = snapshot.find(probe); };
   try {
-    found = co_await offload(context_.runtime, Priority::kIntake, std::move(search));
+    Task<> searching = is_short ? context_.group_commit.searches().run(std::move(search))
+                                : offload(context_.runtime, Priority::kIntake, std::move(search));
+    co_await searching;
   } catch (const Error& error) {
     note_if_unexpected(context_.runtime.metrics(), error, {sqlstate::kDamaged, sqlstate::kIo});
     co_return {};  // The senders will try again: with the next leader, if the tree has found damage.
   }
+  std::vector<lsm::Finding> found = std::move(*result);
   for (std::span rest = found; Part& part : parts) {
     const std::span findings = std::exchange(rest, rest.subspan(part.rows.size()));
     for (size_t place = 0; place < part.rows.size(); ++place)

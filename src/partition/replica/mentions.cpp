@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "expr/json.h"
+#include "format/bytea.h"
 #include "format/parse.h"
 #include "format/print.h"
 #include "format/readers/invalid_key.h"
@@ -155,6 +156,12 @@ Mentions::Mentions(const TableDef& table, const Batch& keys)
       if (const std::string words = words_of(text); words != " ") column.words.add(words, key);
       if (type == TypeId::kUuid) column.words.add(words_of(absl::AsciiStrToUpper(text)), key);
       column.bytes.add(text, key);
+      if (type == TypeId::kBytes) {
+        const std::string_view bytes = values.string(key);
+        column.words.add(words_of("x" + absl::AsciiStrToUpper(format::encode_hex(bytes))), key);
+        if (const std::string words = words_of(bytes); words != " ") column.words.add(words, key);
+        column.bytes.add(bytes, key);
+      }
       if (!is_integer_type(type)) continue;
       const int64_t number = format::parse_integer(text);
       column.bytes.add(varint_of(number), key);

@@ -1,7 +1,9 @@
 #include "partition/replica/store.h"
 
+#include "column/dropped.h"
 #include "format/readers/moved_fields.h"
 #include "lsm/disk/store.h"
+#include "lsm/rows/keys.h"
 #include "partition/replica/aside.h"
 #include "partition/replica/colocated_store.h"
 #include "partition/replica/image.h"
@@ -11,9 +13,19 @@ namespace {
 
 using SnapshotMeta = std::vector<Bytes>;  // Of each tree.
 
-// A record that is sent again after one of its open fields has become a column is still a duplicate.
+lsm::SameRecord same_but_for_dropped(const Schema& columns) {
+  if (count_dropped(columns) == 0) return nullptr;
+  return [columns](const Batch& a, size_t a_row, const Batch& b, size_t b_row, std::string_view /*reading*/) {
+    return lsm::equal_rows(a, a_row, b, b_row, [&](size_t column) {
+      return column < columns.size() && is_dropped(columns[column]);
+    });
+  };
+}
+
+// A record that is sent again is still a duplicate after one of its open fields has become a column, or one
+// of its columns has been dropped.
 lsm::SameRecord same_record_in(const TableDef& table) {
-  if (!table.options.column_of_fields()) return nullptr;
+  if (!table.options.column_of_fields()) return same_but_for_dropped(table.schema);
   return std::bind_front(
       &format::MovedFields::same_record,
       std::make_shared<const format::MovedFields>(table.schema, *table.options.column_of_fields()));

@@ -43,6 +43,7 @@ class Store {
   const lsm::Tree& aside() const { return aside_; }
   const PartitionState& header() const { return header_; }
   const ChangeLog& change_log() const { return change_log_; }
+  const ChangeLog& open_change_log() const { return open_change_log_; }
   // These two are as in ChangeLog, for both.
   void trim_change_logs(Instant now);
   void clear_change_logs();

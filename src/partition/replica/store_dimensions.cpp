@@ -90,7 +90,10 @@ void Store::refresh_dimensions() {
 
 // A load may have indexes built every second, and the change log would keep them all.
 void Store::let_go_of_states(std::optional<Instant> before) {
-  if (before) trim_change_logs(*before + change_logs_->sealed.tuning.kept_for);
+  if (before) {
+    change_log_.forget_before(*before);
+    open_change_log_.forget_before(*before);
+  }
   refresh_dimensions();
 }
 

@@ -1,5 +1,6 @@
 #include "partition/replica/write.h"
 
+#include "column/append_cells.h"
 #include "column/bit_pack.h"
 #include "format/check_values.h"
 #include "format/readers/field_reading.h"
@@ -10,9 +11,9 @@ namespace millrace::partition {
 namespace {
 
 // Unpacking this many rows of a frame costs as much as loading one alone.
-constexpr size_t kRowsPerLoad = 32;
+constexpr size_t kRowsPerLoad = 16;
 // And so does beginning to unpack, however few rows there are.
-constexpr size_t kLoadsPerUnpacking = 3;
+constexpr size_t kLoadsPerUnpacking = 8;
 
 void require(bool holds, std::string_view what) {
   if (!holds) throw Error(sqlstate::kProtocolViolation, "{}", what);
@@ -154,12 +155,12 @@ Part Part::take_unknown() {
 }
 
 void append_from_frame(const RowFrame& frame, RowSpan rows, std::span<const Type> types, BorrowedRow& scratch,
-                       BatchBuilder& to) {
+                       size_t columns, BatchBuilder& to) {
   if (rows.size() > kLoadsPerUnpacking + frame.rows() / kRowsPerLoad)
     return to.append(unpack_frames({&frame, 1}, types), rows);
   for (const uint32_t row : rows) {
     frame.load(row, types, scratch);
-    to.append(scratch.as_batch(types));
+    append_cells(scratch.cells, columns, to);
   }
 }
 
@@ -180,7 +181,7 @@ lsm::Probe probe_of(std::span<const Part> parts, std::span<const Type> types) {
   for (const Part& part : parts) {
     for (const uint32_t row : part.rows) {
       part.packed().load(row - part.write->rows.first_row(part.frame), part.write->types, record);
-      few.append(record.as_batch(part.write->types));
+      append_cells(record.cells, types.size(), few);
     }
   }
   return {few.view(), readings_of(parts)};

@@ -101,9 +101,9 @@ struct Part {
   std::optional<uint64_t> sifted;  // Likewise, if filters alone showed that all are absent.
 };
 
-// Appends those rows of a frame. Its columns are the first of `types`.
+// Appends those rows of a frame, whose columns are the first of `types`, to a batch with so many `columns`.
 void append_from_frame(const RowFrame& frame, RowSpan rows, std::span<const Type> types, BorrowedRow& scratch,
-                       BatchBuilder& to);
+                       size_t columns, BatchBuilder& to);
 // The parts' rows, in order, with columns of these types.
 lsm::Probe probe_of(std::span<const Part> parts, std::span<const Type> types);
 

@@ -53,7 +53,8 @@ void order_by_seed(const TableDef& table, std::span<PartitionId> agents, Duties&
 
 }  // namespace
 
-Branches::Branches(const TableDef& table) : table_(table.id), table_version_(table.version) {
+Branches::Branches(const TableDef& table, size_t flat_nodes_max)
+    : table_(table.id), table_version_(table.version), flat_nodes_max_(flat_nodes_max) {
   std::map<uint64_t, std::vector<PartitionId>> sets;  // The first partition that each of their nodes leads.
   for (const PartitionId id : table.partition_ids()) {
     const Replicas& replicas = table.partitions[id];

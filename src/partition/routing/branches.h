@@ -20,13 +20,16 @@ constexpr uint64_t gatherer_seed(uint32_t shard) { return kCombinerSeed + 1 + sh
 // agreeing.
 class Branches {
  public:
-  explicit Branches(const TableDef& table);
+  // An agent is work added, but without any the mergers of 80 small machines set the peak rate.
+  static constexpr size_t kFlatNodesMax = 32;
+
+  explicit Branches(const TableDef& table, size_t flat_nodes_max = kFlatNodesMax);
 
   uint64_t table_version() const { return table_version_; }
   // Those that are the preferred leader of a partition.
   size_t node_count() const { return of_node_.size(); }
   // Whether the nodes are so few that each may deal with all the others.
-  bool is_flat() const { return node_count() <= kFlatNodesMax; }
+  bool is_flat() const { return node_count() <= flat_nodes_max_; }
   // Whether they are so many that it pays to hold a sender's messages back, and send fewer.
   bool is_wide() const { return node_count() > kNarrowNodesMax; }
   size_t size() const { return agents_.size(); }
@@ -43,12 +46,11 @@ class Branches {
   }
 
  private:
-  // An agent is work added, but without any the mergers of 80 small machines set the peak rate.
-  static constexpr size_t kFlatNodesMax = 32;
   static constexpr size_t kNarrowNodesMax = 128;
 
   TableId table_;
   uint64_t table_version_;
+  size_t flat_nodes_max_;
   std::map<uint64_t, uint16_t> of_node_;  // By the hash of its name.
   std::vector<uint16_t> of_partition_;
   std::vector<std::vector<PartitionId>> agents_;  // By branch and seed: one for each node.

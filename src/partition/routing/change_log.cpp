@@ -32,22 +32,32 @@ std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wa
   if (count < shared_->forgotten_through) return std::nullopt;
   const std::deque<Kept>& entries = shared_->entries;
 
+  bool can_join = true;
   std::map<Dimensions, Dimensions> widened;  // So that equal ones stay equal.
+  const std::pair<const Dimensions, Dimensions>* last =
+      nullptr;  // Most entries have those of the one before.
+  const auto widen = [&](const Dimensions& dimensions) {
+    if (last != nullptr && last->first == dimensions) return last->second;
+    const auto [known, is_new] = widened.try_emplace(dimensions, dimensions);
+    for (size_t i = 0; is_new && i < joined_.size(); ++i)
+      known->second = known->second.with(joined_[i].first, joined_[i].second);
+    if (is_new && only != nullptr)
+      can_join &= std::ranges::all_of(*only, [&](TableId id) { return known->second.find(id) != nullptr; });
+    last = &*known;
+    return last->second;
+  };
   const auto joined = [&](LoggedChanges changes) {
-    if (joined_.empty()) return changes;
-    for (Dimensions* dimensions : {&changes.dimensions, &changes.removed_dimensions}) {
-      const auto [known, is_new] = widened.try_emplace(*dimensions, *dimensions);
-      for (size_t i = 0; is_new && i < joined_.size(); ++i)
-        known->second = known->second.with(joined_[i].first, joined_[i].second);
-      *dimensions = known->second;
-    }
+    changes.dimensions = widen(changes.dimensions);
+    changes.removed_dimensions = widen(changes.removed_dimensions);
     return changes;
   };
   ChangedRows found;
   const auto count_of = [](const Kept& kept) { return kept.changes.count; };
-  for (auto next = std::ranges::upper_bound(entries, count, {}, count_of);
-       next != entries.end() && count_of(*next) <= through_; ++next) {
-    const LoggedChanges& changes = next->changes;
+  const std::ranges::subrange later(std::ranges::upper_bound(entries, count, {}, count_of),
+                                    std::ranges::upper_bound(entries, through_, {}, count_of));
+  found.logged.reserve(later.size());
+  for (const Kept& kept : later) {
+    const LoggedChanges& changes = kept.changes;
     if (only != nullptr && changes.dimension != 0 && !only->contains(changes.dimension)) continue;
     if (!changes.rows.empty() && changes.extent.overlaps(wanted)) found.logged.push_back(joined(changes));
     if (std::ranges::any_of(changes.removed_times, [&](TimeRange times) { return times.overlaps(wanted); }))
@@ -56,14 +66,7 @@ std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wa
       if (times.overlaps(wanted)) found.marked.push_back(times);
     }
   }
-  if (only == nullptr) return found;
-  const auto can_join = [only](const LoggedChanges& changes) {
-    return std::ranges::all_of(*only, [&](TableId id) {
-      return changes.dimensions.find(id) && changes.removed_dimensions.find(id);
-    });
-  };
-  if (std::ranges::all_of(found.logged, can_join) && std::ranges::all_of(found.removing, can_join))
-    return found;
+  if (can_join) return found;
   return std::nullopt;
 }
 
@@ -96,8 +99,11 @@ void ChangeLog::add(LoggedChanges changes, Instant now, uint32_t previous) {
 }
 
 void ChangeLog::trim(Instant now) {
-  while (shared_ &&
-         (now - shared_->entries.front().at > pool_->tuning.kept_for || is_beyond(pool_->bytes_max))) {
+  forget_before(now - pool_->tuning.kept_for * (is_beyond(pool_->bytes_max / 3) ? 1 : pool_->patience));
+}
+
+void ChangeLog::forget_before(Instant time) {
+  while (shared_ && (shared_->entries.front().at < time || is_beyond(pool_->bytes_max))) {
     if (shared_->entries.size() == 1) return clear();
     set_bytes(bytes_ - shared_->entries.front().bytes());
     const std::scoped_lock lock(shared_->mutex);

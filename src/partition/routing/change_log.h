@@ -52,9 +52,8 @@ struct ChangedRows {
 
 // Tests lower these, so that mergers must often do without the rows.
 struct ChangeLogTuning {
-  Duration kept_for = 1min;  // Several restatements and a failover.
-  // Of one entry, between the seal and the read mark. Reading more again costs less than logging them twice.
-  size_t open_rows_max = 4096;
+  Duration kept_for = 1min;         // Several restatements and a failover.
+  size_t open_rows_max = SIZE_MAX;  // Of one entry, between the seal and the read mark.
 };
 
 // The memory that a node's change logs share. Use it only on the event loop.
@@ -65,13 +64,17 @@ struct ChangeLogPool {
   ChangeLogTuning tuning;
   size_t bytes_max;
   MemoryCharge charge;
-  size_t logs = 0;  // That hold anything.
+  size_t logs = 0;   // That hold anything.
+  int patience = 1;  // Multiplies `kept_for` while the pool is under a third full.
 };
 
 // A flood of stragglers must not push out late rows, whose loss costs a scan of whole windows.
 struct ChangeLogPools {
   explicit ChangeLogPools(MemoryBudget& memory, ChangeLogTuning tuning = {})
-      : sealed(memory, tuning), open(memory, tuning) {}
+      : sealed(memory, tuning), open(memory, tuning) {
+    // A set that was suspended, or waited for a slow leader, would lose all its open panes.
+    open.patience = 3;
+  }
 
   ChangeLogPool sealed;
   ChangeLogPool open;
@@ -114,6 +117,7 @@ class ChangeLog {
   void add(LoggedChanges changes, Instant now, uint32_t previous = UINT32_MAX);
   // Forgets what is old, and what is beyond this log's share of a full pool.
   void trim(Instant now);
+  void forget_before(Instant time);
   void clear();
 
   // The other half is kept for the rows that live windows need.

@@ -54,8 +54,14 @@ struct ErasureCommand {
   };
 
   // Since layout 7. Erases the invalid rows whose text mentions one of the keys. Those lie in any partition.
+  //
+  // 0.5.1 kept a long Kafka message in several rows that have only their cause in common, and the last of
+  // them looks like a whole message. So the long ones are spared at first, and go once the last has.
   struct EraseInvalid {
     Erase of;
+    Since<8> since_8;
+    bool spares_parts = false;              // Answer::causes_of_parts then has their causes.
+    std::set<std::string> causes_of_parts;  // The shorter rows with these causes go too.
   };
 
   // Since layout 8. The erasures that claim to be from well after `now` were really made at `made_at`.
@@ -74,6 +80,8 @@ struct ErasureCommand {
     Timestamp earliest = kBeginningOfTime;
     uint64_t rows = 0;
     Timestamp found_before = kBeginningOfTime;  // Just past the latest row that Find has found.
+    Since<8> since_8;
+    std::set<std::string> causes_of_parts;
   };
 
   static constexpr std::string_view kName = "partition.erasure";

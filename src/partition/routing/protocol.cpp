@@ -4,7 +4,9 @@
 #include <array>
 
 #include "base/simd.h"
+#include "column/dropped.h"
 #include "column/kernels.h"
+#include "expr/new_types.h"
 
 namespace millrace::partition {
 
@@ -26,13 +28,30 @@ void check_columns(const TableDef& table, std::span<const Type> types, std::span
   for (uint32_t i = 0; i < table.schema.size(); ++i) {
     const Field& field = table.schema[i];
     if (i < types.size() && types[i] != field.type) {
-      throw Error("42804", "column \"{}\" of \"{}\" needs one {} for each row", field.name, table.name,
-                  field.type.name());
+      const bool is_of_old_program = expr::is_new_type(field.type) && types[i].id == TypeId::kText;
+      throw Error("42804", "column \"{}\" of \"{}\" needs one {} for each row{}", field.name, table.name,
+                  field.type.name(),
+                  is_of_old_program ? ", which a program of release 0.5.1 cannot send" : "");
     }
     if ((i >= types.size() || nulls[i] != 0) && (field.not_null || std::ranges::count(table.key, i) > 0)) {
       throw Error("23502", "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
                   field.name, table.name);
     }
+  }
+}
+
+void check_dropped_columns(const TableDef& table, std::optional<Epoch> epoch, uint32_t known) {
+  const uint32_t dropped = count_dropped(table.schema);
+  // It would miss a NOT NULL value, or take a resend without one for a conflict.
+  if (known > dropped) {
+    throw Error(sqlstate::kUnavailable, "this node has not yet seen the newest columns of \"{}\"",
+                table.name);
+  }
+  // Such a sender takes a dropped column for a live one, and would put the next column's values there.
+  if (known < dropped && epoch == table.epoch) {
+    throw Error(sqlstate::kUnsupported,
+                "a column of \"{}\" has been dropped, so its senders need release 0.6.0 or later",
+                table.name);
   }
 }
 

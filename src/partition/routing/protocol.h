@@ -79,6 +79,10 @@ struct WriteRows {
   std::optional<RowIds> ids;
   bool is_repeat = false;  // An earlier request with those may have taken effect.
 
+  Since<8> since_8;
+  UnheardWrites unheard;         // Those of its senders that cannot reach the table's clock.
+  uint32_t dropped_columns = 0;  // How many its sender knows of.
+
   bool unparsed() const { return aside_as == Outcome::kInvalid; }
   Permission permission() const {
     return {is_restored || replacements || ids || (aside_as && !unparsed()) ? Right::kAdmin : Right::kWrite,
@@ -122,6 +126,8 @@ void check_records(const TableDef& table, const Batch& rows);
 
 // Likewise for columns of these types, of which the i-th has a NULL if `nulls[i]` is set.
 void check_columns(const TableDef& table, std::span<const Type> types, std::span<const uint8_t> nulls);
+// Throws unless rows can be judged by `table` whose sender, at `epoch`, knew of so many dropped columns.
+void check_dropped_columns(const TableDef& table, std::optional<Epoch> epoch, uint32_t known);
 
 // What a row that is set aside adds to a log entry at worst, beyond its strings.
 size_t aside_bytes_per_row(const TableDef& table);

@@ -18,6 +18,11 @@ constexpr Duration kLookAgainEvery = 200ms;
 // Each costs a link for as long as a group is down.
 constexpr size_t kStrangersAskedMax = 6;
 
+// Another node may name a shard before this node's catalog has it.
+bool lacks(const TableDef& table, PartitionId group) {
+  return is_shard_group(group) && shard_index(group) >= table.shards.size();
+}
+
 }  // namespace
 
 WriteId Router::take_write_id() {
@@ -34,12 +39,15 @@ TablePtr Router::table(TableId id) const {
 }
 
 const Branches& Router::branches(const TableDef& table) {
-  Branches& branches = branches_.try_emplace(table.id, table).first->second;
-  if (branches.table_version() < table.version) branches = Branches(table);
+  Branches& branches = branches_.try_emplace(table.id, table, flat_nodes_max_).first->second;
+  if (branches.table_version() < table.version) branches = Branches(table, flat_nodes_max_);
   return branches;
 }
 
 Router::Guess& Router::guess(const TableDef& table, PartitionId partition) {
+  if (lacks(table, partition))
+    throw Error(sqlstate::kUnavailable, "this node has yet to hear of {} of table \"{}\"",
+                name_of_group(partition), table.name);
   std::vector<Guess>& guesses = guesses_[table.id];
   guesses.resize(std::max(guesses.size(), table.partitions.size() + 1 + table.shards.size()));
   const size_t after_partitions = partition == kClock ? 0 : 1 + shard_index(partition);
@@ -177,6 +185,10 @@ class Scatter {
   Task<std::vector<PartitionId>> run(std::vector<PartitionId> partitions) {
     left_ = partitions.size();
     if (left_ == 0) co_return partitions;
+    const auto is_unknown = [this](PartitionId id) {
+      return is_shard_group(id) && lacks(*router_.table(table_), id);
+    };
+    if (std::ranges::any_of(partitions, is_unknown)) co_await router_.refresh();
     start(partitions, 0);
     look_after(kSlowCall);
     if (const std::exception_ptr failure = co_await ended_) std::rethrow_exception(failure);

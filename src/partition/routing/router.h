@@ -51,6 +51,8 @@ class Router {
 
   // Valid until the next call for the same table.
   const Branches& branches(const TableDef& table);
+  // Before the first of those calls. Tests lower it, so that a few nodes take the paths of many.
+  void set_flat_nodes_max(size_t count) { flat_nodes_max_ = count; }
 
   const Address& leader(const TableDef& table, PartitionId partition);
   // False while all of its replicas are suspected, and there is no detour.
@@ -106,6 +108,7 @@ class Router {
   Announced announced_corrections_;
   std::map<TableId, std::vector<Guess>> guesses_;  // By partition, then the clock's and the shards'.
   std::map<TableId, Branches> branches_;
+  size_t flat_nodes_max_ = Branches::kFlatNodesMax;
   std::vector<WriteId> free_lanes_;
   std::map<std::pair<TableId, PartitionId>, Outage> outages_;
   Instant outages_swept_at_;

@@ -5,6 +5,7 @@
 #include "partition/routing/change_log.h"
 #include "partition/routing/leading.h"
 #include "partition/routing/router.h"
+#include "partition/routing/unheard_write.h"
 #include "partition/table/aside_stamps.h"
 
 namespace millrace::partition {
@@ -87,6 +88,9 @@ struct PartitionState {
   // this is in the log of open changes.
   Timestamp read_mark = kBeginningOfTime;
   consensus::Term doubted_in = 0;  // The last term that began with an election which may have lost entries.
+  UnheardWrites unheard;           // It has taken rows of these, and the clock may not know of them yet.
+  uint64_t unheard_told_in =
+      0;  // The version of the clock's readings from which they know of all the others.
 
   // Queries, writes and backups know no earlier record.
   Timestamp shown_from() const { return std::max(cutoff, hidden_before); }

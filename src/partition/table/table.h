@@ -110,7 +110,7 @@ struct TableDef {
   std::string name;
   uint64_t version = 1;  // Rises with every change, placement included.
 
-  Schema schema;                   // Columns are only ever added, at the end.
+  Schema schema;                   // Columns keep their places. See column/dropped.h.
   std::vector<uint32_t> key;       // The primary key, as declared. It includes event_time.
   std::vector<uint32_t> hash_key;  // The part of the key that chooses the partition.
   uint32_t event_time = 0;

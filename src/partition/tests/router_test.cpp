@@ -52,5 +52,36 @@ TEST(RouterTest, ANewerPlacementFromAnyNodeTakesThePlaceOfTheTables) {
   EXPECT_EQ(asked, (std::vector<Address>{"e:1", "f:1", "d:1"}));
 }
 
+// A window's pieces name their shards, and may come before the catalog that has added those.
+TEST(RouterTest, AShardThatTheCatalogLacksIsAskedOnceTheCatalogHasIt) {
+  sim::World world;
+  sim::Machine& machine = world.add_client();
+  auto table = std::make_shared<TableDef>();
+  table->partitions = {{"a:1"}};
+  table->shards = {{{"a:1"}}};
+  bool has_majority = false;
+  const auto refresh = [&] -> Task<bool> {
+    if (has_majority) table->shards.push_back({{"b:1"}});
+    co_return has_majority;
+  };
+  Router router(machine.emplace<Rpc>(machine.runtime()), [&](TableId) { return table; }, refresh);
+  std::vector<Address> asked;
+  const Attempt attempt = [&](Address node, std::vector<PartitionId>) -> Task<Result<Redirects>> {
+    asked.push_back(std::move(node));
+    co_return Redirects();
+  };
+  const auto ask = [&] { return world.run(scatter(router, table->id, {shard_group(1)}, 1s, attempt)); };
+
+  try {
+    ask();
+    ADD_FAILURE() << "a shard that nobody knows was served";
+  } catch (const Error& error) {
+    EXPECT_TRUE(error.is(sqlstate::kUnavailable)) << error.message();
+  }
+  has_majority = true;
+  EXPECT_TRUE(ask().empty());
+  EXPECT_EQ(asked, std::vector<Address>{"b:1"});
+}
+
 }  // namespace
 }  // namespace millrace::partition

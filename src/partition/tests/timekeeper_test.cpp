@@ -1149,6 +1149,12 @@ TEST_F(TimekeeperTest, RestatementsAreFurtherApartOnlyWhileChangesKeepComingAllO
   pass(10s);
   EXPECT_EQ(wait_for(10min), 0s);
   EXPECT_EQ(wait_for(10min), Restatements::kPeriod);
+
+  // A lake that must have its changes sooner overrules both periods.
+  moment_.views.window_ends.views = std::make_shared<ViewWindows>(ViewWindows{.changes_due_within = 2s});
+  keeper_->restatements().advance(moment_);
+  wait_for(10min);
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(wait_for(10min), 1s);
 }
 
 TEST_F(TimekeeperTest, SubscribersGetTimeForWindowsThatAreRestatedAsTheyAreAboutToExpire) {

@@ -11,12 +11,12 @@ constexpr int64_t kWindows = 100;
 constexpr int64_t kRows = 200;
 
 // It has all rows of the windows that end at 1 to kWindows microseconds.
-struct FullTopic final : Topic, TopicReader, Sink::Observer {
+struct FullTopic : Topic, TopicReader, Sink::Observer {
   Task<> fence() override { co_return; }
   Task<> write(std::vector<MessageRun> /*runs*/) override { co_return; }
   Task<> commit() override { co_return; }
   Task<std::unique_ptr<TopicReader>> open_reader() override { co_return std::make_unique<FullTopic>(); }
-  Task<std::optional<std::string>> cleanup_policy() override { co_return "compact"; }
+  Task<std::optional<CleanupPolicy>> cleanup_policy() override { co_return CleanupPolicy{"compact", 24h}; }
   Task<std::vector<Offsets>> offsets() override { co_return std::vector{Offsets{0, kWindows * kRows}}; }
   Task<Fetched> read(int32_t /*partition*/, Offsets offsets) override {
     Fetched fetched{.next = offsets.first};
@@ -46,6 +46,38 @@ TEST(TopicSink, ALongRestatementReadsTheTopicOnlyAFewTimes) {
     ASSERT_EQ(world.run(sink.clear(ends, {})), std::set{timestamp(end)});
   }
   EXPECT_LT(runtime.metrics()["publication_read_back_messages_total"], 4 * kWindows * kRows);
+}
+
+// The window that ends at 1 microsecond has had a row and its tombstone. Compaction removes both once the row
+// has been read.
+struct CompactingTopic final : FullTopic {
+  Task<std::unique_ptr<TopicReader>> open_reader() override { co_return std::make_unique<CompactingTopic>(); }
+  Task<std::optional<CleanupPolicy>> cleanup_policy() override { co_return CleanupPolicy{"compact", 0s}; }
+  Task<std::vector<Offsets>> offsets() override { co_return std::vector{Offsets{0, 2}}; }
+  Task<Fetched> read(int32_t /*partition*/, Offsets offsets) override {
+    Fetched fetched{.next = offsets.first + 1};
+    if (offsets.first == 0 && !std::exchange(is_compacted, true))
+      fetched.messages.push_back({{"key", "row"}, "p 1 1"});
+    co_return fetched;
+  }
+
+  bool is_compacted = false;
+};
+
+TEST(TopicSink, DoesNotBelieveInARowWhoseTombstoneWasCompactedDuringTheReading) {
+  sim::World world(1);
+  sim::Machine& machine = world.add_node("n:1");
+  machine.start();
+  Runtime& runtime = machine.runtime();
+  const Room room{1 << 20, std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics())};
+  FullTopic observer;
+  TopicMark mark;
+  TopicSink sink(runtime, std::make_unique<CompactingTopic>(), {"p", "t", Mode::kUpsert, true, false, room},
+                 {mark}, observer);
+  world.run(sink.open(timestamp(0)));
+  // These are the windows whose rows would be given tombstones.
+  EXPECT_EQ(world.run(sink.clear({timestamp(1), timestamp(2)}, {})), std::set<Timestamp>());
+  EXPECT_EQ(runtime.metrics()["publication_read_back_messages_total"], 1);
 }
 
 TEST(TopicMark, KnowsANewTopicThatHasOutgrownTheOld) {

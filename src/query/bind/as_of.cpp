@@ -90,13 +90,13 @@ std::optional<Lookup> lookup_at_start(const Plan& plan) {
   return lookup_in(scan->table, test.args[1]);
 }
 
-}  // namespace
-
-Lookup lookup_in(const partition::TablePtr& dimension, Expr time) {
-  const Rows columns = row_range(0, dimension->schema.size());
-  Plan table(TableScan{dimension, columns}, dimension->schema);
-  Lookup lookup{
-      .dimension = dimension->id, .time = std::move(time), .columns = columns, .types = table.types};
+// `table` scans the dimension, and may apply its row policies.
+Lookup lookup_among(Plan table, Expr time) {
+  const partition::TablePtr dimension = std::get<TableScan>(table.source).table;
+  Lookup lookup{.dimension = dimension->id,
+                .time = std::move(time),
+                .columns = row_range(0, table.width()),
+                .types = table.types};
   Project keyed;
   for (const uint32_t column : dimension->key) keyed.values.push_back(table.column(column));
   lookup.keys.assign(keyed.values.begin(), keyed.values.end() - 1);
@@ -106,50 +106,58 @@ Lookup lookup_in(const partition::TablePtr& dimension, Expr time) {
   return lookup;
 }
 
+}  // namespace
+
+Lookup lookup_in(const partition::TablePtr& dimension, Expr time) {
+  return lookup_among(Plan(TableScan{dimension, row_range(0, dimension->schema.size())}, dimension->schema),
+                      std::move(time));
+}
+
 Relation rows_in_force(Relation dimension, std::string_view name, const Expr& time) {
   Plan& plan = dimension.plan;
   const auto* scan = std::get_if<TableScan>(&plan.source);
-  if (!scan || scan->aside || !plan.ops.empty() || !scan->table->valid_from) {
+  if (!scan || scan->aside || plan.ops.size() != dimension.scope.policy_ops || !scan->table->valid_from) {
     throw Error(
         code::kWrongObjectType,
         "AS_OF needs a dimension, and \"{}\" is not one; a dimension is a table WITH (valid_from = ...)",
         name);
   }
-  dimension.lookup = lookup_in(scan->table, time);
+  dimension.lookup = lookup_among(plan, time);
   const Expr valid_from = plan.column(scan->table->key.back());
   plan.add(Filter{expr::call("<=", {valid_from, time})});
   plan.add(latest_of_each_key(*scan->table));
   if (dimension.lookup->keys.empty()) plan.add(Limit{.count = expr::constant(expr::kBigint, int64_t{1})});
   dimension.scope.record_order.clear();
+  dimension.scope.policy_ops = 0;
   return dimension;
 }
 
-bool join_by_lookup(Level& level, Plan& plan, Lookup lookup, Join::Kind kind, const Expr& condition,
-                    bool keeps_numbers) {
-  if (kind != Join::Kind::kInner && kind != Join::Kind::kLeft) return false;
-  const uint32_t width = plan.width();
-  std::vector<Expr> terms = expr::conjuncts(condition);
-  // The dimension's columns that are just the left side's, which can narrow its scan and keep groups in a
-  // partition.
-  std::map<uint32_t, uint32_t> same_as;
-  for (Expr& key : lookup.keys) {
+std::optional<KeyedCondition> take_keys(Level& level, uint32_t width, std::span<const Expr> keys,
+                                        const Expr& condition) {
+  KeyedCondition keyed{.terms = expr::conjuncts(condition)};
+  for (const Expr& key : keys) {
     const Expr own = shift_columns(key, width);
-    std::optional<Expr> value = take_key(terms, own, width);
-    if (!value) return false;
-    key = std::move(*value);
-    level.binder.note_copy(node_count(key));
-    if (key.is_column() && !expr::tells_equals_apart(key) && !level.has_grouping_sets)
-      same_as[own.index] = key.index;
+    std::optional<Expr> value = take_key(keyed.terms, own, width);
+    if (!value) return std::nullopt;
+    level.binder.note_copy(node_count(*value));
+    if (value->is_column() && !expr::tells_equals_apart(*value) && !level.has_grouping_sets)
+      keyed.same_as[own.index] = value->index;
+    keyed.keys.push_back(std::move(*value));
   }
+  return keyed;
+}
 
+void join_one_row(Level& level, Plan& plan, KeyedCondition condition, const Expr& time, Join::Kind kind,
+                  uint32_t never_null, bool keeps_numbers, const std::function<void()>& add_row) {
+  auto& [keys, terms, same_as] = condition;
+  const uint32_t width = plan.width();
   std::vector<Expr> used = terms;
-  used.insert(used.end(), lookup.keys.begin(), lookup.keys.end());
-  used.push_back(lookup.time);
+  used.insert(used.end(), keys.begin(), keys.end());
+  used.push_back(time);
   std::optional<Hop> windows = keeps_numbers ? std::nullopt : take_unused_windows(plan, used);
   const uint32_t first = plan.width();
-  const uint32_t never_null = first + std::get<TableScan>(lookup.table->source).table->key.front();
-  plan.add(std::move(lookup));
-  const Expr found = expr::call("is not null", {plan.column(never_null)});
+  add_row();
+  const Expr found = expr::call("is not null", {plan.column(first + never_null)});
   const auto renumber = [&](Expr& value) {
     value = expr::rewrite(value, [&](const Expr& node) -> std::optional<Expr> {
       if (!node.is_column() || node.index < first) return {};
@@ -169,6 +177,16 @@ bool join_by_lookup(Level& level, Plan& plan, Lookup lookup, Join::Kind kind, co
     keep_only_where(plan, first, expr::conjunction(std::move(terms)));
   }
   if (windows) plan.add(std::move(*windows));
+}
+
+bool join_by_lookup(Level& level, Plan& plan, Lookup lookup, Join::Kind kind, const Expr& condition,
+                    bool keeps_numbers) {
+  if (kind != Join::Kind::kInner && kind != Join::Kind::kLeft) return false;
+  const std::optional<KeyedCondition> keyed = take_keys(level, plan.width(), lookup.keys, condition);
+  if (!keyed) return false;
+  lookup.keys = keyed->keys;
+  const uint32_t never_null = std::get<TableScan>(lookup.table->source).table->key.front();
+  join_one_row(level, plan, *keyed, lookup.time, kind, never_null, keeps_numbers, [&] { plan.add(lookup); });
   return true;
 }
 

@@ -17,6 +17,23 @@ Relation rows_in_force(Relation dimension, std::string_view name, const Expr& ti
 bool join_by_lookup(Level& level, Plan& plan, Lookup lookup, Join::Kind kind, const Expr& condition,
                     bool keeps_numbers);
 
+// A join's condition, if it gives a value for each column of the right side's key.
+struct KeyedCondition {
+  std::vector<Expr> keys;   // Those values.
+  std::vector<Expr> terms;  // The rest of it.
+  // The right side's columns that are just the left side's, which can narrow its scan and keep groups in a
+  // partition.
+  std::map<uint32_t, uint32_t> same_as;
+};
+
+// The two halves of join_by_lookup(), for any join that finds at most one row. `keys` are the right side's
+// own columns, and the left side has `width`.
+std::optional<KeyedCondition> take_keys(Level& level, uint32_t width, std::span<const Expr> keys,
+                                        const Expr& condition);
+// `add_row` adds the right side's columns to `plan`. That one of them is NULL only where there is no row.
+void join_one_row(Level& level, Plan& plan, KeyedCondition condition, const Expr& time, Join::Kind kind,
+                  uint32_t never_null, bool keeps_numbers, const std::function<void()>& add_row);
+
 // Adds the one column of an EXISTS or a scalar subquery by a lookup, if the subquery is just over AS_OF() and
 // its WHERE gives the whole key. Otherwise it returns false, having done nothing.
 bool add_subquery_as_lookup(Plan& plan, const Join& join);

@@ -1,11 +1,14 @@
 #include "query/bind/binder.h"
 
+#include "catalog/model/single_sign_on.h"
+#include "column/dropped.h"
 #include "expr/evaluator.h"
 #include "expr/rewrite.h"
 #include "query/bind/column_rules.h"
 #include "query/bind/level.h"
 #include "query/bind/names.h"
 #include "query/bind/printed_arrays.h"
+#include "query/bind/row_views.h"
 #include "query/bind/subscription_filter.h"
 #include "query/parse/errors.h"
 
@@ -32,6 +35,12 @@ void check_subscriptions(Plan& plan, bool is_outermost) {
 
 }  // namespace
 
+std::map<std::string, std::string> Environment::all_settings() const {
+  std::map<std::string, std::string> all = settings.all();
+  for (const auto& [name, value] : catalog::with_defaults(whole_catalog()->settings)) all[name] = value;
+  return all;
+}
+
 void Environment::set_parameters(const std::vector<Column>& given) {
   std::vector<Expr>& values = parameters.emplace();
   for (const Column& parameter : given) {
@@ -43,10 +52,35 @@ void Environment::set_parameters(const std::vector<Column>& given) {
 }
 
 void Environment::require(Right right, uint32_t relation, std::string_view name) const {
+  require_grant(right, relation, name);
+  if (right == Right::kRead) refuse_if_restricted(relation, name);
+}
+
+void Environment::require_grant(Right right, uint32_t relation, std::string_view name) const {
+  // The cluster knows nothing of it, so nothing there can take a right on it away.
+  if (is_temporary(relation) && is_temporary(*catalog, catalog->name_of(relation).value_or(""))) {
+    uses_temporary_table = true;
+    return;
+  }
   if (right == Right::kRead || right == Right::kAdmin) relations_used.emplace(relation, name);
   rights_used.emplace(relation, right);
   if (catalog->allows(user, right, relation)) return;
-  throw name.empty() ? catalog::no_administrator(user) : catalog::permission_denied(name);
+  throw name.empty() ? catalog::no_administrator(user)
+                     : catalog::denial(*catalog, user, right, relation, name);
+}
+
+void Environment::refuse_if_restricted(uint32_t relation, std::string_view name) const {
+  if (!restrictions_on(relation).empty()) throw catalog::denied_by_policies(name);
+}
+
+std::vector<catalog::Restriction> Environment::restrictions_on(uint32_t relation) const {
+  std::vector<catalog::Restriction> restrictions;
+  const catalog::State& state = *whole_catalog();
+  if (!state.row_security.contains(relation)) return restrictions;
+  for (const std::string& subject : subjects_in_view.value_or(catalog::Subjects{user})) {
+    if (auto one = catalog::restriction_of(state, subject, relation)) restrictions.push_back(std::move(*one));
+  }
+  return restrictions;
 }
 
 std::optional<Expr> Binder::constant(const Node& node, Type type, std::string_view clause) {
@@ -87,6 +121,7 @@ Query bind_query(Binder& binder, const Node& select) {
   binder.infer_parameters(query.plan);
   check_printed_arrays(query.plan);
   if (binder.subscribes) check_subscriptions(query.plan, true);
+  if (!binder.defines_materialized_view) read_rows_directly(binder, query.plan);
   return query;
 }
 
@@ -130,6 +165,7 @@ Error undefined_relation(std::string_view name) {
 }
 
 std::vector<uint32_t> listed_columns(const Schema& table, const std::vector<std::string>& names) {
+  if (names.empty()) return live_columns(table);
   std::vector<uint32_t> columns;
   for (const std::string& name : names) {
     const std::optional<size_t> column = find_field(table, name);
@@ -139,7 +175,6 @@ std::vector<uint32_t> listed_columns(const Schema& table, const std::vector<std:
     }
     columns.push_back(*column);
   }
-  while (names.empty() && columns.size() < table.size()) columns.push_back(columns.size());
   return columns;
 }
 

@@ -4,6 +4,7 @@
 
 #include "catalog/access/login.h"
 #include "catalog/model/names.h"
+#include "catalog/model/row_security.h"
 #include "query/bind/interval_ends.h"
 #include "query/parse/syntax.h"
 #include "query/plan/plan.h"
@@ -20,11 +21,16 @@ class FormerColumns;
 // All that the meaning of a statement depends on.
 struct Environment {
   std::shared_ptr<const catalog::State> catalog;  // With the changes of the session's transaction.
+  // If that has the session's temporary tables too: the same without them.
+  std::shared_ptr<const catalog::State> shared_catalog;
   // Inside a plain view, `catalog` has only what that view reads, and this is the session's.
   std::shared_ptr<const catalog::State> catalog_outside_view;
+  std::shared_ptr<const catalog::State> committed_catalog;  // Without those changes, if there are any.
+  bool may_be_stale = false;                                // The catalog could not confirm this node's copy.
   const std::vector<VirtualTable>* virtual_tables = nullptr;
-  FormerColumns* former_columns = nullptr;  // Only inside a plain view.
-  std::vector<std::string> path_in_view;    // Likewise: the search path that it was defined with.
+  FormerColumns* former_columns = nullptr;            // Only inside a plain view.
+  std::vector<std::string> path_in_view;              // Likewise: the search path that it was defined with.
+  std::optional<catalog::Subjects> subjects_in_view;  // Likewise: whose row policies apply.
   std::string user;
   int32_t pid = 0;
   Settings settings;
@@ -40,22 +46,37 @@ struct Environment {
   ArrayParameters array_parameters;
   // The relations that require() has let the user read or administer.
   mutable catalog::Relations relations_used;
+  mutable bool uses_temporary_table = false;  // Those are not among them, nor in `rights_used`.
   // The system's relations that have been named without their schema.
   mutable std::set<std::string> bare_system_names;
   // All that it was asked about.
   mutable std::set<std::pair<uint32_t, Right>> rights_used;
 
   auto whole_catalog() const { return catalog_outside_view ? catalog_outside_view : catalog; }
+  // The session's and the cluster's, as they are shown.
+  std::map<std::string, std::string> all_settings() const;
   // Each has one row.
   void set_parameters(const std::vector<Column>& given);
-  // Throws unless the user has `right` on a relation, or on the whole cluster.
+  // Throws unless the user has `right` on a relation, or on the whole cluster. To read, they must be allowed
+  // every row. See policies.h for reading some.
   void require(Right right, uint32_t relation = kEveryRelation, std::string_view name = "") const;
+  // The two halves of that.
+  void require_grant(Right right, uint32_t relation, std::string_view name) const;
+  void refuse_if_restricted(uint32_t relation, std::string_view name) const;
+  std::vector<catalog::Restriction> restrictions_on(uint32_t relation) const;
 };
 
 // It differs from `now` in every field.
 inline Timestamp a_later_time(Timestamp now) {
   return now + std::chrono::days(500) + 1h + 1min + 1s + 1ms + 1us;
 }
+
+// For finding out whether a query names a table's column, or takes it with `*`.
+struct WatchedColumn {
+  uint32_t table = 0;
+  uint32_t column = 0;
+  bool is_named = false;
+};
 
 // What is known of one statement while its parts are bound.
 struct Binder {
@@ -74,6 +95,7 @@ struct Binder {
   void note_call(const Expr& call);
 
   Environment environment;
+  WatchedColumn* watched = nullptr;
   uint32_t next_internal_parameter = kParametersMax;
   uint32_t next_shared_query = 0;
   size_t copied_nodes = 0;
@@ -83,7 +105,8 @@ struct Binder {
   bool subscribes = false;
   bool defines_materialized_view = false;
   bool defines_transform = false;
-  bool hides_rows = false;  // It reads a view over something that the user may not read.
+  bool binds_lone_expression = false;  // A policy, a filter or a DEFAULT, which outlives its statement.
+  bool hides_rows = false;  // By a row policy, or by a view over something that the user may not read.
   // Otherwise the statement may run by this node's copy while the catalog is out of reach.
   bool needs_confirmed_catalog = false;
   IntervalEnds interval_ends;
@@ -128,9 +151,12 @@ struct ViewOptions {
 catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_names,
                            const ViewOptions& options);
 
-// A condition on the columns of a view, which can use nothing else.
+// A condition on the columns of a relation, which can use nothing else.
 Statement parse_row_filter(std::string_view condition);
-Expr bind_row_filter(Binder& binder, const Statement& filter, const catalog::ViewDef& view);
+Expr bind_row_filter(Binder& binder, const Statement& filter, const std::string& relation,
+                     const Schema& columns, std::string_view what = "a filter");
+// To the filters of a subscription, by view. It meets only the rows that pass the view's policies.
+void add_subscribers_filter(std::map<uint32_t, Expr>& filters, uint32_t view, Expr condition);
 
 // The positions in `table` of the columns that an INSERT or COPY lists; all of them if it lists none.
 std::vector<uint32_t> listed_columns(const Schema& table, const std::vector<std::string>& names);

@@ -1,5 +1,6 @@
 #include "query/bind/change.h"
 
+#include "column/dropped.h"
 #include "query/bind/column_rules.h"
 #include "query/bind/level.h"
 #include "query/bind/names.h"
@@ -25,7 +26,8 @@ Plan bind_target(Level& level, const ChangeSyntax& change) {
       parts_of(*level.binder.environment.catalog, key_of_target(level.binder, change.table)).schema;
   PgQuery__RangeVar own = change.table;
   own.schemaname = schema.data();
-  auto [plan, scope, lookup] = join_items(level, bind_table(level, own), change.joined, change.where);
+  auto [plan, scope, lookup, previous] =
+      join_items(level, bind_table(level, own), change.joined, change.where);
   level.scope = std::move(scope);
   return std::move(plan);
 }
@@ -195,8 +197,10 @@ Query bind_returning(Binder& binder, const PgQuery__InsertStmt& insert, const Sc
     if (!qualifier.name.empty() && !level.scope.has_table(qualifier))
       throw undefined_relation(qualifier.text());
     binder.note_copy(table.size());
-    std::ranges::move(returned.plan.columns(), std::back_inserter(returned.values));
-    std::ranges::transform(table, std::back_inserter(returned.names), &Field::name);
+    for (const uint32_t column : live_columns(table)) {
+      returned.values.push_back(returned.plan.column(column));
+      returned.names.push_back(table[column].name);
+    }
   }
   refuse_if(!level.subqueries.empty() || !level.scalars.empty(), "a subquery in RETURNING");
   Query query = std::move(returned).close();

@@ -10,6 +10,7 @@ constexpr size_t kValueBytesMax = 1024;
 
 Expr bind_text(Binder binder, const std::string& sql, Type type) {
   binder.environment.parameters.emplace();
+  binder.binds_lone_expression = true;
   const Statement select = Statement::parse(fmt::format("SELECT ({}\n)", sql)).at(0);
   Level level{.binder = binder};
   Expr value;

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "expr/rewrite.h"
+#include "query/bind/catalog_functions.h"
 #include "query/bind/grouping_sets.h"
 #include "query/bind/level.h"
 #include "query/parse/errors.h"
@@ -103,6 +104,7 @@ class ExprBinder {
 
  private:
   Expr translate(const Node& node) {
+    if (is_object(node)) return bind_object_name(level_, node, clause_);
     switch (node.node_case) {
       case PG_QUERY__NODE__NODE_A_CONST:
         return bind_constant(node);
@@ -162,7 +164,16 @@ class ExprBinder {
   }
 
   Expr cast(const PgQuery__TypeCast& cast) {
-    Expr value = bind(*cast.arg);
+    const bool is_oid = cast.type_name->n_array_bounds == 0 &&
+                        strings_of(MILLRACE_LIST(*cast.type_name, names)).back() == "oid";
+    const bool needs_oid =
+        is_object(*cast.arg) &&
+        (is_oid || (!length_of(*cast.type_name) && type_of(*cast.type_name) != expr::kText));
+    Expr value = needs_oid ? bind_oid(level_, *cast.arg, *cast.arg, clause_) : bind(*cast.arg);
+    if (is_oid) {
+      refuse_if_stored(level_, "oid");
+      return expr::cast(std::move(value), expr::kBigint);
+    }
     const std::optional<std::string_view> unit = interval_unit(*cast.type_name);
     if (unit && value.untyped && value.value &&
         value.value->find_first_not_of("-0123456789") == std::string::npos) {
@@ -184,6 +195,7 @@ class ExprBinder {
                   is(&left, PG_QUERY__NODE__NODE_ROW_EXPR) && left.row_expr->n_args > 1 &&
                   is(&right, PG_QUERY__NODE__NODE_SUB_LINK),
               "comparing a row with a subquery, other than by IN, ANY or ALL,");
+    if (std::optional<Expr> test = compare_objects(operation, name)) return std::move(*test);
     switch (operation.kind) {
       case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
       case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
@@ -205,6 +217,21 @@ class ExprBinder {
       default:
         return negation(between(left, items_of(right), name.ends_with("SYMMETRIC")), name.starts_with("NOT"));
     }
+  }
+
+  // For `=`, `<>` and IN, if an operand is such as 'readings'::regclass.
+  std::optional<Expr> compare_objects(const PgQuery__AExpr& operation, std::string_view name) {
+    const bool is_list = operation.kind == PG_QUERY__A__EXPR__KIND__AEXPR_IN;
+    if (!is_list && (operation.kind != PG_QUERY__A__EXPR__KIND__AEXPR_OP || (name != "=" && name != "<>")))
+      return std::nullopt;
+    const Nodes others = is_list ? items_of(*operation.rexpr) : Nodes(&operation.rexpr, 1);
+    const auto other = std::ranges::find_if(others, [](const Node* node) { return is_object(*node); });
+    const Node* object = other != others.end() ? *other : operation.lexpr;
+    if (!is_object(*object)) return std::nullopt;
+    std::vector<Expr> oids{bind_oid(level_, *operation.lexpr, *object, clause_)};
+    for (const Node* node : others) oids.push_back(bind_oid(level_, *node, *object, clause_));
+    return is_list ? negation(level_.call("in", std::move(oids)), name == "<>")
+                   : level_.call(name, std::move(oids));
   }
 
   void type_by_comparing(std::string_view name, const Expr& value, const Expr& other) const {

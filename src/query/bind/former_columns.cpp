@@ -58,6 +58,9 @@ constexpr Former kFormer[] = {
     {7, "pg_catalog.pg_type",
      "oid typname typlen typarray typtype typcategory typelem typreceive typnamespace typnotnull typtypmod "
      "typbasetype typcollation typrelid typdelim"},
+    {7, "pg_catalog.pg_roles",
+     "rolname rolsuper rolcreaterole rolcanlogin rolconnlimit rolinherit rolcreatedb rolvaliduntil "
+     "rolreplication rolbypassrls"},
     {7, "pg_catalog.pg_tables", "schemaname tablename"},
     {7, "pg_catalog.pg_views", "schemaname viewname definition"},
     {7, "millrace.publications",

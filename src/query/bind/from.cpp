@@ -1,6 +1,8 @@
 // FROM clauses: scopes and joins.
+#include "column/dropped.h"
 #include "expr/rewrite.h"
 #include "query/bind/as_of.h"
+#include "query/bind/previous.h"
 #include "query/bind/view_joins.h"
 #include "query/parse/errors.h"
 
@@ -117,7 +119,9 @@ bool ends_in_asof(const Node& item) {
 
 class FromBinder {
  public:
-  explicit FromBinder(Level& level, const Node* where = nullptr) : level_(level), where_(where) {}
+  // If it `is_for_change`, the plan may be run again on just some records. See recheck.h.
+  explicit FromBinder(Level& level, const Node* where = nullptr, bool is_for_change = false)
+      : level_(level), where_(where), is_for_change_(is_for_change) {}
 
   // `before` has the columns of the items to its left, which a lateral item sees.
   Relation item(const Node& node, const Scope& before = {}) {
@@ -168,10 +172,11 @@ class FromBinder {
     } else if (swapped && join.kind == Kind::kRight) {
       join.kind = Kind::kLeft;
     }
-    const bool looks_up =
-        right.lookup && look_up(left.plan, right, join, how ? join.condition : known_part_of_where(),
-                                afterwards != expr::boolean(true));
-    if (!looks_up && level_.binder.defines_materialized_view) advise_on_join(left, right, kind_of(how));
+    const bool looks_up = (right.lookup || right.previous) &&
+                          look_up(left.plan, right, join, how ? join.condition : known_part_of_where(),
+                                  afterwards != expr::boolean(true));
+    if (!looks_up && level_.binder.defines_materialized_view)
+      advise_on_join(*level_.binder.environment.whole_catalog(), left, right, kind_of(how));
     if (looks_up) {
       std::ranges::move(right.plan.scalars, std::back_inserter(left.plan.scalars));
     } else if (std::optional<Unnest> unnest = as_unnest(join, held.plan)) {
@@ -187,8 +192,13 @@ class FromBinder {
   }
 
  private:
-  bool look_up(Plan& left, const Relation& right, const Join& join, const Expr& condition,
-               bool has_subqueries) {
+  bool look_up(Plan& left, Relation& right, Join& join, const Expr& condition, bool has_subqueries) {
+    if (right.previous) {
+      if (!is_for_change_ && join_to_previous(level_, left, right, join, condition, has_subqueries))
+        return true;
+      correlate_keys(level_.binder, right, join, left.width(), condition);
+      return false;
+    }
     if (!join.correlations.empty() && !right.plan.scalars.empty()) return false;
     Lookup lookup = *right.lookup;
     for (const auto& [parameter, value] : join.correlations)
@@ -276,11 +286,21 @@ class FromBinder {
 
   Level& level_;
   const Node* where_;
+  bool is_for_change_;
 };
+
+Relation join_all(Level& level, Relation first, Nodes items, const Node* where, bool is_for_change) {
+  constexpr size_t kItemsMax = 256;
+  if (items.size() >= kItemsMax) throw Error(code::kTooComplex, "FROM can have at most {} items", kItemsMax);
+  FromBinder binder(level, level.binder.defines_materialized_view ? nullptr : where, is_for_change);
+  for (const Node* item : items) first = binder.join(std::move(first), *item, nullptr);
+  return first;
+}
 
 }  // namespace
 
 const Scope::Name* Scope::find(const catalog::QualifiedName& table, std::string_view column) const {
+  if (is_dropped(column)) return nullptr;
   for (const bool is_hidden : {false, true}) {
     const Name* found = nullptr;
     for (const Name& name : names) {
@@ -289,7 +309,9 @@ const Scope::Name* Scope::find(const catalog::QualifiedName& table, std::string_
       if (found) throw Error(code::kAmbiguousColumn, "column reference \"{}\" is ambiguous", column);
       found = &name;
     }
-    if (found) return found;
+    if (!found) continue;
+    found->note_use();
+    return found;
   }
   return nullptr;
 }
@@ -322,15 +344,11 @@ catalog::QualifiedName qualifier_of(const Environment& environment, Nodes fields
 
 Relation bind_from(Level& level, Nodes items, const Node* where) {
   if (items.empty()) return {Plan(Values{{{}}}, {})};
-  return join_items(level, FromBinder(level).item(*items.front()), items.subspan(1), where);
+  return join_all(level, FromBinder(level).item(*items.front()), items.subspan(1), where, false);
 }
 
 Relation join_items(Level& level, Relation first, Nodes items, const Node* where) {
-  constexpr size_t kItemsMax = 256;
-  if (items.size() >= kItemsMax) throw Error(code::kTooComplex, "FROM can have at most {} items", kItemsMax);
-  FromBinder binder(level, level.binder.defines_materialized_view ? nullptr : where);
-  for (const Node* item : items) first = binder.join(std::move(first), *item, nullptr);
-  return first;
+  return join_all(level, std::move(first), items, where, true);
 }
 
 void rename_columns(std::vector<std::string>& columns, Nodes aliases) {
@@ -343,14 +361,20 @@ void rename_columns(std::vector<std::string>& columns, Nodes aliases) {
 
 Relation name_relation(Binder& binder, Plan plan, std::string table, std::vector<std::string> columns,
                        const PgQuery__Alias* alias) {
+  std::vector<std::string> shown = columns;
+  std::erase_if(shown, [](const std::string& column) { return is_dropped(column); });
   if (alias) {
     table = alias->aliasname;
-    binder.interval_ends.note_aliases(strings_of(MILLRACE_LIST(*alias, colnames)), columns);
-    rename_columns(columns, MILLRACE_LIST(*alias, colnames));
+    binder.interval_ends.note_aliases(strings_of(MILLRACE_LIST(*alias, colnames)), shown);
+    rename_columns(shown, MILLRACE_LIST(*alias, colnames));
   }
+  // A dropped column keeps its place here too, so that the names go by the table's positions.
   Scope scope;
-  for (uint32_t i = 0; i < columns.size(); ++i)
-    scope.names.push_back({table, std::move(columns[i]), plan.column(i)});
+  for (uint32_t i = 0, next = 0; i < columns.size(); ++i) {
+    const bool is_gone = is_dropped(columns[i]);
+    scope.names.push_back({table, std::move(is_gone ? columns[i] : shown[next++]), plan.column(i)});
+    scope.names.back().is_hidden = is_gone;
+  }
   return {std::move(plan), std::move(scope)};
 }
 

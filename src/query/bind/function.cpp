@@ -1,11 +1,16 @@
 // Function calls: plain, aggregate, and those that describe the session.
 #include "base/finalized.h"
+#include "catalog/model/single_sign_on.h"
 #include "expr/resolve.h"
 #include "expr/rewrite.h"
+#include "expr/types.h"
 #include "format/array.h"
 #include "query/bind/arrays.h"
+#include "query/bind/catalog_functions.h"
 #include "query/bind/level.h"
 #include "query/bind/names.h"
+#include "query/bind/policies.h"
+#include "query/bind/view_advice.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -40,6 +45,8 @@ Expr current_schemas(Binder& binder, const Node& argument) {
 Expr current_setting(Binder& binder, Nodes args) {
   const std::optional<Expr> name = binder.constant(*args.front(), expr::kText, "current_setting");
   if (!name || name->is_null()) return expr::null(expr::kText);
+  const catalog::SystemSettings system = catalog::with_defaults(binder.environment.whole_catalog()->settings);
+  if (const auto found = system.find(*name->value); found != system.end()) return expr::text(found->second);
   const Settings& settings = binder.environment.settings;
   if (args.size() > 1 &&
       binder.constant(*args[1], expr::kBoolean, "current_setting") != expr::boolean(false) &&
@@ -68,6 +75,36 @@ Expr set_config(Level& level, const PgQuery__FuncCall& call, Clause clause) {
   binder.setting_changes.push_back({*name->value, value->value, *is_local == expr::boolean(true)});
   binder.setting_changes.back().apply_to(binder.environment.settings);
   return expr::text(binder.environment.settings.show(*name->value));
+}
+
+// ALTER SYSTEM takes effect by itself, so nothing is left to do for pg_reload_conf().
+Expr reload_settings(const Level& level) {
+  refuse_if_stored(level, "pg_reload_conf()");
+  level.binder.environment.require(Right::kAdmin);
+  return expr::boolean(true);
+}
+
+// Those after the width and the time may be named, as in TimescaleDB. The function itself tells them apart by
+// their types.
+std::vector<Expr> time_bucket_arguments(Level& level, Nodes args, Clause clause) {
+  const auto is_named = [](const Node* arg) { return is(arg, PG_QUERY__NODE__NODE_NAMED_ARG_EXPR); };
+  const size_t positional = std::ranges::find_if(args, is_named) - args.begin();
+  std::vector<Expr> values = bind_exprs(level, args.first(positional), clause);
+  for (const Node* arg : args.subspan(positional)) {
+    const std::string_view name = is_named(arg) ? arg->named_arg_expr->name : "";
+    const bool is_zone = name == "timezone" || name == "zone";
+    if (positional < 2 || (!is_zone && name != "origin" && name != "offset")) {
+      throw Error(code::kUndefinedFunction,
+                  "time_bucket takes a width and a time, and then timezone, origin or \"offset\" by name");
+    }
+    const Type time = values[1].untyped ? expr::kTimestamp : values[1].type;
+    const Type type = is_zone                                   ? expr::kText
+                      : name == "offset" && expr::is_time(time) ? expr::kInterval
+                                                                : time;
+    values.insert(is_zone ? values.begin() + 2 : values.end(),
+                  expr::assign(bind_expr(level, *arg->named_arg_expr->arg, clause), type, level.context()));
+  }
+  return values;
 }
 
 size_t outer_mentions(const Level& level) {
@@ -202,7 +239,13 @@ Expr bind_function(Level& level, const PgQuery__FuncCall& call, Clause clause) {
     return current_setting(level.binder, args);
   if (name == "current_schemas" && args.size() == 1 && level.context().now)
     return current_schemas(level.binder, *args.front());
+  if (name == "session" || name == "session_window")
+    throw session_windows(*level.binder.environment.catalog, nullptr);
   if (name == "set_config") return set_config(level, call, clause);
+  if (name == "pg_has_role") return bind_has_role(level, args, clause);
+  if (name == "time_bucket") return level.call(name, time_bucket_arguments(level, args, clause));
+  if (name == "pg_reload_conf" && args.empty()) return reload_settings(level);
+  if (std::optional<Expr> found = bind_catalog_function(level, name, args)) return std::move(*found);
   if (args.empty()) return bind_keyword_function(level, name);
   return level.call(name, bind_exprs(level, args, clause));
 }

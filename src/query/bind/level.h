@@ -19,8 +19,12 @@ struct Scope {
     bool in_key = false;       // Part of its table's primary key.
     bool is_hidden = false;    // Left out of `*`, and found only if no other column has the name.
     Modifier modifier;
-    std::string schema;  // Of its table, unless that has an alias or is no relation.
+    std::string schema;                // Of its table, unless that has an alias or is no relation.
+    WatchedColumn* watched = nullptr;  // If it is the binder's.
 
+    void note_use() const {
+      if (watched != nullptr) watched->is_named = true;
+    }
     bool is_of(const catalog::QualifiedName& qualifier) const {
       return table == qualifier.name && (qualifier.schema.empty() || schema == qualifier.schema);
     }
@@ -39,16 +43,26 @@ struct Scope {
   // The event time and the rest of the key, if the rows are one stream table's: what first() and last() go
   // by.
   std::vector<Expr> record_order;
+  // If the rows are just one table's or materialized view's: how many operators apply its row policies.
+  size_t policy_ops = 0;
 };
 
 // What stands before the last part of a column's name, or before its `*`.
 catalog::QualifiedName qualifier_of(const Environment& environment, Nodes fields);
 
 struct Relation {
+  // The arguments of PREVIOUS().
+  struct Previous {
+    Expr time;
+    Duration within;
+    size_t hiding_ops;  // As in add_previous().
+  };
+
   Plan plan;
   Scope scope;
   // If it is just AS_OF(): what finds the same rows by key. Its keys are still the dimension's own columns.
   std::optional<Lookup> lookup;
+  std::optional<Previous> previous;  // If it is just that.
 };
 
 // A query that still lacks its last projection, so that its literals can take their types from its user.
@@ -139,7 +153,7 @@ void bind_with(Level& level, const PgQuery__WithClause* with, const ProtobufCMes
 
 // `where`, if any, is only searched for the keys of AS_OF. The caller still has to apply it.
 Relation bind_from(Level& level, Nodes items, const Node* where);
-// As if `items` followed `first` in a FROM clause.
+// For UPDATE and DELETE: as if `items` followed `first` in a FROM clause.
 Relation join_items(Level& level, Relation first, Nodes items, const Node* where);
 Relation bind_table(Level& level, const PgQuery__RangeVar& table);
 Relation bind_table_function(Level& level, const PgQuery__RangeFunction& function);
@@ -168,6 +182,8 @@ Expr bind_window_function(Level& level, const PgQuery__FuncCall& call, const std
 expr::AggregateCall bind_aggregate(Level& level, const PgQuery__FuncCall& call, const std::string& name,
                                    Clause inside);
 Expr bind_subquery(Level& level, const PgQuery__SubLink& link, Clause clause);
+// For a plan of one column that has just been bound inside `level`.
+Expr as_scalar_subquery(Level& level, Plan plan);
 Expr bind_quantified(Level& level, const PgQuery__AExpr& operation, Clause clause);
 Order order_by(Expr value, const PgQuery__SortBy& how);
 

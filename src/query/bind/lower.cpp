@@ -144,26 +144,32 @@ Expr lower(Level& level, Plan& plan, const Expr& value, Guards& guards) {
   });
 }
 
-Expr bind_scalar(Level& level, Plan plan) {
-  const Expr value = expr::parameter(level.binder.next_internal_parameter++, plan.types.front());
+// The column that stands for it.
+Expr note_subquery(Level& level, Level::Subquery subquery, Type type) {
+  level.subqueries.push_back(std::move(subquery));
+  return expr::column(Level::kFirstSubquery + level.subqueries.size() - 1, type);
+}
+
+}  // namespace
+
+Expr as_scalar_subquery(Level& level, Plan plan) {
+  if (plan.width() != 1) throw Error(code::kSyntax, "subquery must return only one column");
+  const Type type = plan.types.front();
+  if (!level.captured.empty())
+    return note_subquery(level, {Kind::kSingle, std::move(plan), std::exchange(level.captured, {})}, type);
+  const Expr value = expr::parameter(level.binder.next_internal_parameter++, type);
   keep_first(plan, 2);
   level.scalars.push_back({value.index, std::move(plan)});
   return value;
 }
 
-}  // namespace
-
 Expr bind_subquery(Level& level, const PgQuery__SubLink& link, Clause clause) {
   refuse_if(link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK, "ARRAY(subquery)");
   Plan plan = bind_select(level.binder, &level, *link.subselect->select_stmt).close().plan;
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK)
+    return as_scalar_subquery(level, std::move(plan));
   Level::Subquery subquery{Kind::kExists, std::move(plan), std::exchange(level.captured, {})};
-  Type type = expr::kBoolean;
-  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
-    if (subquery.plan.width() != 1) throw Error(code::kSyntax, "subquery must return only one column");
-    if (subquery.correlations.empty()) return bind_scalar(level, std::move(subquery.plan));
-    subquery.kind = Kind::kSingle;
-    type = subquery.plan.types.front();
-  } else if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
+  if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
     // x < ALL (q) is NOT (NOT (x < y) for ANY y in q).
     subquery.kind = Kind::kAny;
     subquery.tested = bind_row(level, *link.testexpr, clause);
@@ -172,8 +178,7 @@ Expr bind_subquery(Level& level, const PgQuery__SubLink& link, Clause clause) {
     subquery.negated = link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK;
   }
   const bool negated = subquery.negated;
-  level.subqueries.push_back(std::move(subquery));
-  const Expr value = expr::column(Level::kFirstSubquery + level.subqueries.size() - 1, type);
+  const Expr value = note_subquery(level, std::move(subquery), expr::kBoolean);
   return negated ? level.call("not", {value}) : value;
 }
 

@@ -1,5 +1,6 @@
 #include "query/bind/names.h"
 
+#include "base/finalized.h"
 #include "catalog/model/schemas.h"
 #include "query/parse/errors.h"
 
@@ -16,7 +17,32 @@ void refuse_system_schema(std::string_view schema) {
     unsupported(fmt::format("changing anything in schema \"{}\"", schema));
 }
 
+// Where a new table or view goes.
+std::string schema_for(const Environment& environment, const QualifiedName& name) {
+  if (!name.schema.empty()) return name.schema;
+  const std::vector<std::string> path = session_path(environment, false);
+  if (path.empty()) throw Error(sqlstate::kUndefinedSchema, "no schema has been selected to create in");
+  return path.front();
+}
+
+std::string key_of_temporary_table(const Environment& environment, const QualifiedName& name) {
+  refuse_until_finalized("a TEMPORARY table");
+  if (!name.schema.empty() && name.schema != kTemporarySchema)
+    throw Error(code::kInvalidTableDefinition, "cannot create temporary relation in non-temporary schema");
+  const catalog::State& state = *environment.catalog;
+  const auto may_create = [&](const auto& named) {
+    return catalog::may_create(state, environment.user, *named.second);
+  };
+  if (!state.allows(environment.user, Right::kAdmin) && std::ranges::none_of(state.schemas, may_create))
+    throw Error(sqlstate::kNotAllowed, "permission denied: a temporary table needs CREATE on some schema");
+  return key_of(state, {std::string(kTemporarySchema), name.name});
+}
+
 }  // namespace
+
+bool is_temporary(const catalog::State& state, std::string_view key) {
+  return parts_of(state, key).schema == kTemporarySchema;
+}
 
 QualifiedName name_in(const PgQuery__RangeVar& relation) {
   check_database(relation.catalogname);
@@ -37,10 +63,14 @@ std::vector<std::string> session_path(const Environment& environment, bool impli
     if (name == "$user" && !catalog::is_system_schema(environment.user)) name = environment.user;
     const auto schema = catalog::find(state->schemas, name);
     const bool is_usable =
-        schema ? catalog::may_use(*state, environment.user, *schema) : catalog::is_system_schema(name);
+        schema ? catalog::may_use(*state, environment.user, *schema)
+               : catalog::is_system_schema(name) || (name == kTemporarySchema && state->has_schemas());
     if (is_usable && std::ranges::count(path, name) == 0) path.push_back(std::move(name));
   }
   if (implicit && std::ranges::count(path, "pg_catalog") == 0) path.emplace(path.begin(), "pg_catalog");
+  if (implicit && state->schemas.contains(kTemporarySchema) &&
+      std::ranges::count(path, kTemporarySchema) == 0)
+    path.emplace(path.begin(), kTemporarySchema);
   return path;
 }
 
@@ -75,13 +105,8 @@ std::string existing_key(const Environment& environment, const QualifiedName& na
 }
 
 std::string new_key(const Environment& environment, const QualifiedName& name) {
-  QualifiedName whole = name;
-  if (whole.schema.empty()) {
-    const std::vector<std::string> path = session_path(environment, false);
-    if (path.empty()) throw Error(sqlstate::kUndefinedSchema, "no schema has been selected to create in");
-    whole.schema = path.front();
-  }
-  refuse_if(whole.schema == "pg_temp", "a TEMPORARY table or view");
+  const QualifiedName whole{schema_for(environment, name), name.name};
+  refuse_if(whole.schema == kTemporarySchema, "a view in pg_temp, or moving a table there,");
   check_schema_exists(environment, whole);
   return key_of(*environment.catalog, whole);
 }
@@ -91,14 +116,26 @@ bool may_create_tables(const Environment& environment, std::string_view key) {
   return state.has_schemas() && catalog::may_create(state, environment.user, *catalog::schema_of(state, key));
 }
 
-std::string key_of_new_table(const Environment& environment, const PgQuery__RangeVar& relation) {
+std::string key_of_new_table(const Environment& environment, const PgQuery__RangeVar& relation,
+                             PgQuery__OnCommitAction on_commit) {
   // Replicas of the previous release go by this alone.
   if (!environment.catalog->has_schemas()) environment.require(Right::kAdmin);
-  refuse_if(std::string_view(relation.relpersistence) != "p", "a TEMPORARY or UNLOGGED table");
-  std::string key = new_key(environment, name_in(relation));
+  const std::string_view persistence = relation.relpersistence;
+  refuse_if(persistence == "u", "an UNLOGGED table");
+  const QualifiedName name = name_in(relation);
+  if (persistence == "t" || schema_for(environment, name) == kTemporarySchema)
+    return key_of_temporary_table(environment, name);
+  if (on_commit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP)
+    throw Error(code::kInvalidTableDefinition, "ON COMMIT can only be used on temporary tables");
+  std::string key = new_key(environment, name);
   if (environment.catalog->has_schemas() && !may_create_tables(environment, key))
     throw catalog::denied_for_schema(parts_of(*environment.catalog, key).schema);
   return key;
+}
+
+std::string name_in_sql(const catalog::State& state, std::string_view key) {
+  const auto [schema, name] = parts_of(state, key);
+  return quote_name(schema) + "." + quote_name(name);
 }
 
 }  // namespace millrace::query

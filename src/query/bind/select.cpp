@@ -206,6 +206,7 @@ class SelectBinder {
       throw Error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", table.text());
     for (const Scope::Name& name : owner->scope.names) {
       if (name.is_hidden || (table.name.empty() ? name.needs_table : !name.is_of(table))) continue;
+      name.note_use();
       values_.push_back(mention(level_, *owner, name.value));
       names_.push_back(name.column);
       syntax_.push_back(nullptr);

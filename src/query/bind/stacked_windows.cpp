@@ -2,6 +2,7 @@
 
 #include "format/print.h"
 #include "window/definition/stacking.h"
+#include "window/definition/variants.h"
 
 namespace millrace::query {
 namespace {
@@ -10,6 +11,31 @@ using window::ViewPlan;
 using window::WindowSpec;
 
 bool is_edge(const Expr& output) { return output.is_column() && output.index < ViewPlan::kFirstKey; }
+
+// A record lies in its own window, and so in the windows around that if they are closed on the same side.
+void check_time_of_rows(const catalog::ViewDef& source, const ViewPlan& plan, const Hop& hop) {
+  const uint32_t time = source.time_column.value();
+  if (plan.outputs.at(hop.time.index) != plan.outputs.at(time)) {
+    throw Error(sqlstate::kUnsupported, R"(a materialized view over "{}" must go by its event time, "{}")",
+                source.name, source.columns[time].name);
+  }
+  if (hop.spec.is_closed_right == plan.window.is_closed_right) return;
+  throw Error(sqlstate::kUnsupported,
+              "a materialized view over \"{0}\" must have windows that are closed on the same side as that "
+              "one's; define \"{0}\" over TUMBLE(..., '1 second', closed => '{1}'), or read the table",
+              source.name, hop.spec.is_closed_right ? "right" : "left");
+}
+
+// As in the table: by the time, and then by the rest of the key.
+std::vector<Expr> order_of_records(const ViewPlan& plan, uint32_t time) {
+  if (time >= plan.outputs.size()) return {};
+  std::vector<Expr> order{expr::column(time, expr::kTimestamp)};
+  for (uint32_t key = 0; key < plan.keys.size(); ++key) {
+    const std::optional<uint32_t> column = window::output_of_key(plan, key);
+    if (column && *column != time) order.push_back(expr::column(*column, plan.keys[key].type));
+  }
+  return order;
+}
 
 }  // namespace
 
@@ -21,9 +47,11 @@ WindowSpec stacked_windows(const catalog::ViewDef& source, const Hop& hop) {
                 "gaps; stack it on a view with TUMBLE",
                 source.name);
   }
-  // These are the two ways in which a query puts a row into the windows around its own.
   const Expr& time = plan.outputs.at(hop.time.index);
-  if (!is_edge(time) || (time.index == ViewPlan::kWindowEnd) != hop.spec.is_closed_right) {
+  if (source.is_of_rows() && !is_edge(time)) {
+    check_time_of_rows(source, plan, hop);
+  } else if (!is_edge(time) || (time.index == ViewPlan::kWindowEnd) != hop.spec.is_closed_right) {
+    // Those are the two ways in which a query puts a row into the windows around its own.
     throw Error(sqlstate::kUnsupported,
                 "a materialized view over \"{}\" must go by that one's window_start without closed, which it "
                 "inherits, or by its window_end with closed => 'right'",
@@ -48,6 +76,7 @@ void check_whole_windows(const catalog::ViewDef& source, const WindowSpec& windo
 }
 
 Hop hop_over(const catalog::ViewDef& source, WindowSpec windows) {
+  if (source.time_column) return {expr::column(*source.time_column, expr::kTimestamp), std::move(windows)};
   const std::vector<Expr> outputs = window::parse_plan(source.plan).outputs;
   const auto edge = std::ranges::find_if(outputs, is_edge);
   invariant(edge != outputs.end(), "a stacked view's source shows its windows");
@@ -58,6 +87,7 @@ Hop hop_over(const catalog::ViewDef& source, WindowSpec windows) {
 std::vector<Expr> order_of_rows(const catalog::ViewDef& view) {
   ViewPlan plan = window::parse_plan(view.plan);
   plan.outputs.resize(view.columns.size());  // A plain view knows only those that it had.
+  if (view.time_column) return order_of_records(plan, *view.time_column);
   const auto edge = std::ranges::find_if(plan.outputs, is_edge);
   if (edge == plan.outputs.end()) return {};
   std::vector<Expr> order{expr::column(edge - plan.outputs.begin(), expr::kTimestamp)};

@@ -97,7 +97,7 @@ void add_top(Plan& groups, const ViewPlan& view) {
   groups.add(Filter{view.top->filter});
 }
 
-Plan windowed_input(Binder& binder, const catalog::ViewDef& view, const ViewPlan& plan) {
+Plan windowed_input(Binder& binder, const catalog::ViewDef& view, const ViewPlan& plan, bool needs_edges) {
   const std::shared_ptr<const catalog::State> state = binder.environment.whole_catalog();
   if (const catalog::Views::Ptr source = state->views.find(view.source)) {
     Plan rows = bind_materialized_view(binder, source);
@@ -107,7 +107,13 @@ Plan windowed_input(Binder& binder, const catalog::ViewDef& view, const ViewPlan
   const partition::TablePtr table = catalog::find(state->tables, view.table);
   Plan rows(TableScan{table, row_range(0, plan.table_columns)},
             {table->schema.begin(), table->schema.begin() + plan.table_columns});
-  rows.add(Hop{rows.column(table->event_time), plan.window});
+  if (needs_edges) {
+    rows.add(Hop{rows.column(table->event_time), plan.window});
+  } else {
+    Project widened{rows.columns()};
+    widened.values.resize(rows.width() + 2, expr::null(expr::kTimestamp));
+    rows.add(std::move(widened));
+  }
   return rows;
 }
 
@@ -150,6 +156,7 @@ PlainView define_plain_view(Binder& binder, const Statement& create) {
   binder.depth_in_views = create.depth() + kDepthPerView;
   Query query = bind_query(binder, *tree.query);
   refuse_if(binder.subscribes, "subscribe() in a view");
+  refuse_if(environment.uses_temporary_table, "a view of a temporary table");
   rename_columns(query.names, MILLRACE_LIST(tree, aliases));
   listed_columns(query.columns(), query.names);  // Refuses a name that is repeated.
   PlainView view{.name = new_key(environment, name_in(*tree.view)),
@@ -159,6 +166,7 @@ PlainView define_plain_view(Binder& binder, const Statement& create) {
                  .date_style = environment.settings.show("DateStyle"),
                  .layout = newest_layout()};
   if (environment.catalog->has_schemas()) view.search_path = session_path(environment, true);
+  std::erase(view.search_path, kTemporarySchema);
   for (const auto& [id, name] : environment.relations_used) {
     // Once stored, it would take the bare name for this source.
     const QualifiedName parts = parts_of(*environment.catalog, name);
@@ -179,6 +187,8 @@ Query bind_plain_view(Binder& binder, const PlainView& view) {
   inner.catalog_outside_view = inner.whole_catalog();
   inner.catalog = catalog_within(view, *inner.catalog_outside_view);
   inner.path_in_view = path_within(view);
+  inner.subjects_in_view = catalog::subjects_within(
+      *inner.catalog_outside_view, inner.subjects_in_view.value_or(catalog::Subjects{inner.user}), view);
   inner.context.zone = view.zone;
   inner.context.table_zone.reset();
   inner.context.date_order = date_order_in(view.date_style);
@@ -191,7 +201,9 @@ Query bind_plain_view(Binder& binder, const PlainView& view) {
   known.values.resize(view.columns.size());
   rows.add(std::move(known));
   const std::shared_ptr<const catalog::State> whole = binder.environment.whole_catalog();
-  const auto may_read = [&](uint32_t id) { return whole->allows(binder.environment.user, Right::kRead, id); };
+  const auto may_read = [&](uint32_t id) {
+    return catalog::may_read_all(*whole, binder.environment.user, id);
+  };
   if (!std::ranges::all_of(whole->relations_under(view.id), may_read)) {
     rows.add(Filter{expr::boolean(true), true});
     binder.hides_rows = true;
@@ -222,6 +234,13 @@ void check_views_above(const Environment& environment, const PlainView& replacem
   }
 }
 
+Plan filtered_input(Binder& binder, const catalog::ViewDef& view, ViewPlan& plan, bool needs_edges) {
+  Plan rows = windowed_input(binder, view, plan, needs_edges);
+  attributes_to_lookups(*binder.environment.whole_catalog(), view.dimensions, plan, rows);
+  if (plan.filter) rows.add(Filter{*plan.filter});
+  return rows;
+}
+
 Plan bind_materialized_view(Binder& binder, const catalog::Views::Ptr& def) {
   const catalog::ViewDef& view = *def;
   Schema columns = view.columns;
@@ -230,9 +249,7 @@ Plan bind_materialized_view(Binder& binder, const catalog::Views::Ptr& def) {
     return {ViewScan{def}, std::move(columns)};
 
   ViewPlan plan = window::parse_plan(view.plan);
-  Plan rows = windowed_input(binder, view, plan);
-  attributes_to_lookups(*binder.environment.whole_catalog(), view.dimensions, plan, rows);
-  if (plan.filter) rows.add(Filter{*plan.filter});
+  Plan rows = filtered_input(binder, view, plan, true);
   Aggregate groups{plan.keys, plan.states};
   groups.keys.insert(groups.keys.begin(),
                      {rows.column(plan.table_columns), rows.column(plan.table_columns + 1)});

@@ -24,4 +24,8 @@ Plan bind_materialized_view(Binder& binder, const catalog::Views::Ptr& def);
 // Throws if the replacement would bring together, in a view that reads it, what IntervalEnds keeps apart.
 void check_views_above(const Environment& environment, const catalog::PlainView& replacement);
 
+// The rows that pass a materialized view's filter, with the columns that the inputs of its `plan` then see.
+// Without `needs_edges`, a record comes once and its window's edges are NULL.
+Plan filtered_input(Binder& binder, const catalog::ViewDef& view, window::ViewPlan& plan, bool needs_edges);
+
 }  // namespace millrace::query

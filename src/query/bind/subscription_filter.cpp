@@ -223,8 +223,8 @@ void filter_subscription(Plan& plan) {
     conditions.take_from(op, types.size());
   }
   if (!conditions.on_rows.empty()) {
-    const Expr& filter = source.request.filters[source.view().id] =
-        expr::conjunction(std::move(conditions.on_rows));
+    const Expr filter = expr::conjunction(std::move(conditions.on_rows));
+    add_subscribers_filter(source.request.filters, source.view().id, filter);
     std::vector<std::string> names;
     for (const Field& field : source.view().columns) names.push_back(field.name);
     std::get<Opaque>(plan.source).label += " where " + expr::to_sql(filter, names);

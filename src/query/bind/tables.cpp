@@ -9,8 +9,11 @@
 #include "query/bind/former_columns.h"
 #include "query/bind/level.h"
 #include "query/bind/names.h"
+#include "query/bind/policies.h"
+#include "query/bind/previous.h"
 #include "query/bind/stacked_windows.h"
 #include "query/bind/stored_query.h"
+#include "query/bind/view_advice.h"
 #include "query/bind/window_spec.h"
 #include "query/exec/core/stage.h"
 #include "query/exec/streams/reference_rows.h"
@@ -40,10 +43,19 @@ void mark_columns(Scope& scope, std::span<const uint32_t> key, const ColumnRules
   for (const uint32_t column : key) scope.names[column].in_key = true;
 }
 
+// `width` is that of the table, which a plain view may know with fewer columns than it has.
+void watch_column(const Binder& binder, uint32_t table, size_t width, Scope& scope) {
+  WatchedColumn* const watched = binder.watched;
+  if (watched != nullptr && watched->table == table && watched->column < width)
+    scope.names[watched->column].watched = watched;
+}
+
 // Within a plain view, `name` may be one that the table no longer has.
 Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, const std::string& name,
               const PgQuery__Alias* alias) {
-  binder.environment.require(Right::kRead, table->id, table->name);
+  // A record that is set aside may have no values but its text.
+  if (aside) binder.environment.require(Right::kRead, table->id, table->name);
+  const std::optional<Expr> visible = require_rows(binder, table->id, table->name);
   table->check_is_whole();
   binder.reads_records = true;
   Schema columns = aside ? partition::aside_schema(*table) : table->schema;
@@ -51,7 +63,13 @@ Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, cons
     former->narrow_aside(columns);
   Relation relation =
       named(binder, Plan(TableScan{table, row_range(0, columns.size()), aside}, columns), name, alias);
+  watch_column(binder, table->id, table->schema.size(), relation.scope);
   if (aside) return relation;
+  if (visible) {
+    const partition::TablePtr whole = catalog::find(binder.environment.whole_catalog()->tables, table->id);
+    keep_visible(relation, Plan(TableScan{whole, row_range(0, whole->schema.size())}, whole->schema),
+                 *visible);
+  }
   mark_columns(relation.scope, table->key, table->rules);
   relation.scope.record_order.push_back(relation.plan.column(table->event_time));
   for (const uint32_t column : table->key) {
@@ -77,19 +95,31 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& schem
   const std::string key = key_of(state, {schema, name});
   if (const auto table = state.stream_table(key)) return scan(binder, table, false, name, alias);
   if (const auto view = catalog::find(state.views, key)) {
-    binder.environment.require(Right::kRead, view->id, key);
+    const std::optional<Expr> visible = require_rows(binder, view->id, key);
     if (const auto table = catalog::find(state.tables, view->table)) table->check_is_whole();
     binder.reads_records = true;
     Relation windows = named(binder, bind_materialized_view(binder, view), name, alias);
     windows.scope.names.back().is_hidden = true;
+    if (visible) {
+      keep_visible(windows,
+                   bind_materialized_view(binder, binder.environment.whole_catalog()->views.find(view->id)),
+                   *visible, windows.plan.width() - view->columns.size());
+    }
+    // A view on it has a window_status of its own.
+    windows.scope.names.end()[-2].is_hidden = binder.defines_materialized_view && view->is_of_rows();
     return windows;
   }
   if (const auto table = catalog::find(state.reference_tables, key)) {
-    binder.environment.require(Right::kRead, table->id, key);
+    const std::optional<Expr> visible = require_rows(binder, table->id, key);
     binder.needs_confirmed_catalog = true;
+    // Within a plain view, `table` has the columns that the view knew.
+    const auto whole = catalog::find(binder.environment.whole_catalog()->reference_tables, table->id);
     Relation rows =
-        named(binder, Plan(reference_rows(table, table->columns.size()), table->columns), name, alias);
+        named(binder, Plan(reference_rows(whole, table->columns.size()), table->columns), name, alias);
     mark_columns(rows.scope, table->key, table->rules);
+    watch_column(binder, table->id, table->columns.size(), rows.scope);
+    if (visible)
+      keep_visible(rows, Plan(reference_rows(whole, whole->columns.size()), whole->columns), *visible);
     return rows;
   }
   if (const auto view = catalog::find(state.plain_views, key)) {
@@ -105,9 +135,11 @@ std::optional<Relation> find_virtual(Binder& binder, std::string_view schema, co
   const Environment& environment = binder.environment;
   for (const VirtualTable& table : *environment.virtual_tables) {
     if (table.name != name || table.schema != schema) continue;
+    if (table.is_new) refuse_until_finalized(table.schema + "." + name);
     const auto open = [rows = table.rows, batches = table.batches,
-                       viewer = Viewer{environment.user, environment.whole_catalog(),
-                                       session_path(environment, true)}](Run& run) {
+                       viewer =
+                           Viewer{environment.user, environment.whole_catalog(),
+                                  session_path(environment, true), environment.all_settings()}](Run& run) {
       if (run.rights) run.rights->rely_on_all(viewer.catalog);
       return batches ? open_batches(batches(viewer)) : open_rows([rows, viewer] { return rows(viewer); });
     };
@@ -227,7 +259,8 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   const std::vector<const Node*> args = window_arguments(binder, call, hops);
   const QualifiedName table = relation_argument(binder, *args[0]);
   Relation rows = find_relation(level, table, nullptr);
-  if (const auto* scan = std::get_if<ViewScan>(&rows.plan.source); scan && rows.plan.ops.empty())
+  if (const auto* scan = std::get_if<ViewScan>(&rows.plan.source);
+      scan && rows.plan.ops.size() == rows.scope.policy_ops)
     rows.scope.record_order = order_of_rows(*scan->view);
   const std::string column = name_argument(binder, *args[1]).back();
   const Scope::Name* time = rows.scope.find("", column);
@@ -258,6 +291,7 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   for (size_t i = 0; i < rows.scope.names.size(); ++i) {
     Scope::Name& name = windowed.scope.names[i];
     name.modifier = rows.scope.names[i].modifier;
+    name.watched = rows.scope.names[i].watched;
     name.is_hidden =
         rows.scope.names[i].is_hidden || name.column == "window_start" || name.column == "window_end";
   }
@@ -268,18 +302,49 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   return windowed;
 }
 
+// At `inner`, a level of its own, the columns to its left are outer values.
+Expr time_argument(Level& inner, const Node& node, std::string_view function) {
+  Expr time = bind_expr(inner, node, {"functions in FROM"});
+  refuse_if(!inner.subqueries.empty(),
+            fmt::format("EXISTS or IN with a subquery in the time of {}", function));
+  if (!time.untyped && !expr::is_time(time.type))
+    throw Error(code::kTypeMismatch, "the time of {} must be a timestamp, not {}", function,
+                time.type.name());
+  time = expr::assign(std::move(time), expr::kTimestamp, inner.context());
+  inner.binder.infer_parameters(time);
+  return time;
+}
+
+Relation bind_previous(Level& level, const PgQuery__FuncCall& call, const PgQuery__Alias* alias) {
+  refuse_until_finalized("PREVIOUS");
+  const std::vector<const Node*> args = arrange(call, "PREVIOUS", {"table", "time", "within"}, 2);
+  const QualifiedName table = relation_argument(level.binder, *args[0]);
+  Relation records = find_relation(level, table, alias);
+  if (args[2] == nullptr) {
+    throw Error(sqlstate::kInvalidParameter,
+                "PREVIOUS must say how far it looks back; write PREVIOUS({}, <time>, within => '1 hour')",
+                table.text());
+  }
+  Level inner{.binder = level.binder, .outer = &level};
+  const Expr time = time_argument(inner, *args[1], "PREVIOUS");
+  // Any length will do for describing a statement whose parameters have no values yet.
+  const std::optional<Interval> given = interval_argument(level.binder, *args[2], "within");
+  const Duration within = given ? duration_of(*given, "within") : 1s;
+  if (within <= 0us || within > window::WindowSpec::kSizeMax) {
+    throw Error(sqlstate::kInvalidParameter, "within must be more than zero, and at most {} days",
+                window::WindowSpec::kSizeMax / 24h);
+  }
+  Relation rows = records_before(std::move(records), table.text(), time, within);
+  add_scalars(inner, rows.plan);
+  return rows;
+}
+
 Relation bind_as_of(Level& level, const PgQuery__FuncCall& call, const PgQuery__Alias* alias) {
   const std::vector<const Node*> args = arrange(call, "AS_OF", {"dimension", "time", "closed"}, 2);
   const QualifiedName table = relation_argument(level.binder, *args[0]);
   Relation dimension = find_relation(level, table, alias);
-  // At a level of its own, columns to its left are outer values.
   Level inner{.binder = level.binder, .outer = &level};
-  Expr time = bind_expr(inner, *args[1], {"functions in FROM"});
-  refuse_if(!inner.subqueries.empty(), "EXISTS or IN with a subquery in the time of AS_OF");
-  if (!time.untyped && !expr::is_time(time.type))
-    throw Error(code::kTypeMismatch, "the time of AS_OF must be a timestamp, not {}", time.type.name());
-  time = expr::assign(std::move(time), expr::kTimestamp, level.context());
-  level.binder.infer_parameters(time);
+  Expr time = time_argument(inner, *args[1], "AS_OF");
   if (args[2] != nullptr) refuse_until_finalized("closed in AS_OF");
   if (is_closed_right(level.binder, args[2])) time = expr::call(window::kJustBefore, {std::move(time)});
   Relation rows = rows_in_force(std::move(dimension), table.text(), time);
@@ -296,14 +361,18 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
   const std::string name =
       catalog::is_system_schema(given.schema) ? "" : find_key(binder.environment, given).value_or("");
   const auto view = catalog::find(binder.environment.catalog->views, name);
-  if (!view) throw Error(sqlstate::kUndefinedTable, "materialized view \"{}\" does not exist", given.text());
-  binder.environment.require(Right::kRead, view->id, name);
+  if (!view) {
+    throw not_a_view(*binder.environment.catalog, name,
+                     {sqlstate::kUndefinedTable, "materialized view \"{}\" does not exist", given.text()});
+  }
+  const std::optional<Expr> visible = require_rows(binder, view->id, name);
 
   refuse_if(catalog::is_draft_id(view->plan_id()),
             "subscribing to a view before its transaction has committed");
 
   window::SubscribeRequest request{
       .views = {view}, .emit = window::parse_emit(text_argument(binder, args[1]).value_or("all"))};
+  if (visible) request.filters[view->id] = request.policies[view->id] = *visible;
   if (std::optional<std::string> cursor = text_argument(binder, args[2]))
     request.after.push_back(std::move(*cursor));
   const std::optional<Expr> since =
@@ -311,7 +380,8 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
   if (since && !since->is_null()) request.from = timestamp(since->as<int64_t>());
 
   binder.subscribes = true;
-  const Opaque source{"a subscription to " + name, SubscriptionSource{request}, true};
+  const Opaque source{"a subscription to " + name,
+                      SubscriptionSource{request, /*gives_empty_finals=*/!visible}, true};
   Relation rows = named(binder, Plan(source, subscription_columns(*view)), "subscribe", alias);
   // A statement's columns are described before its parameters have values, so only a literal can add to `*`.
   const bool shows_changes =
@@ -398,7 +468,15 @@ Relation bind_table_function(Level& level, const PgQuery__RangeFunction& functio
   refuse_if(function.ordinality, "WITH ORDINALITY");
   if (name == "hop" || name == "tumble") return bind_windows(level, call, name == "hop", function.alias);
   if (name == "as_of") return bind_as_of(level, call, function.alias);
+  if (name == "previous") return bind_previous(level, call, function.alias);
   if (name == "subscribe") return bind_subscription(level.binder, call, function.alias);
+  if (name == "session") {
+    const catalog::State& state = *level.binder.environment.catalog;
+    const std::optional<std::string> key =
+        call.n_args > 0 ? find_key(level.binder.environment, relation_argument(level.binder, *call.args[0]))
+                        : std::nullopt;
+    throw session_windows(state, state.stream_table(key.value_or("")));
+  }
   if (name != "generate_series") unsupported(fmt::format("function {} in FROM", name));
   return name_relation(level.binder, bind_series(level, MILLRACE_LIST(call, args)), name,
                        {function.alias ? function.alias->aliasname : name}, function.alias);

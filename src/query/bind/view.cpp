@@ -3,9 +3,12 @@
 #include "window/definition/view.h"
 #include "expr/rewrite.h"
 #include "query/bind/level.h"
+#include "query/bind/row_views.h"
 #include "query/bind/stacked_windows.h"
+#include "query/bind/view_advice.h"
 #include "query/bind/view_joins.h"
 #include "query/parse/errors.h"
+#include "window/definition/attribute.h"
 
 namespace millrace::query {
 namespace {
@@ -18,9 +21,7 @@ void refuse_other_clauses(const Plan& plan) {
   for (const Op& op : plan.ops) {
     refuse_if(std::holds_alternative<Join>(op),
               "a subquery, or a join without AS_OF, in a materialized view");
-    const auto* sort = std::get_if<Sort>(&op);
-    refuse_if(std::holds_alternative<Distinct>(op) || (sort && sort->distinct_keys > 0),
-              "SELECT DISTINCT in a materialized view");
+    refuse_if(std::holds_alternative<Distinct>(op), "SELECT DISTINCT in a materialized view");
   }
 }
 
@@ -184,8 +185,11 @@ void refuse_labels_of_source(const ViewPlan& view, const catalog::ViewDef& sourc
 }
 
 ViewPlan as_view(Binder& binder, const Plan& plan) {
-  refuse_other_clauses(plan);
   std::span<const Op> ops = plan.ops;
+  const auto* scan = std::get_if<TableScan>(&plan.source);
+  const auto is_hop = [](const Op& op) { return std::holds_alternative<Hop>(op); };
+  if (scan && !scan->aside && !scan->table->valid_from && std::ranges::none_of(ops, is_hop))
+    throw groups_without_windows(*binder.environment.whole_catalog(), plan.source);
   ViewPlan view{.window = windows_of(plan.source, take<Hop>(ops)),
                 .table_columns = static_cast<uint32_t>(plan.source_columns.size())};
   if (const auto* where = take<Filter>(ops)) view.filter = where->condition;
@@ -198,6 +202,20 @@ ViewPlan as_view(Binder& binder, const Plan& plan) {
   return view;
 }
 
+// Sets `def.time_column` too.
+ViewPlan as_view_of_rows(const Plan& plan, catalog::ViewDef& def) {
+  std::span<const Op> ops = plan.ops;
+  const auto* source = std::get_if<ViewScan>(&plan.source);
+  ViewPlan view{.window = source ? window::window_of(source->view->plan) : kRowWindows,
+                .table_columns = static_cast<uint32_t>(plan.source_columns.size())};
+  if (const auto* hop = take<Hop>(ops)) view.window = windows_of(plan.source, hop);
+  if (const auto* where = take<Filter>(ops)) view.filter = where->condition;
+  const auto* shown = take<Project>(ops);
+  refuse_if(!shown || !ops.empty(), "a subquery in a materialized view over another");
+  def.time_column = group_by_record(plan.source, shown->values, view);
+  return view;
+}
+
 }  // namespace
 
 catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_names,
@@ -207,28 +225,37 @@ catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_name
   binder.environment.parameters.emplace();
   Query query = bind_query(binder, select);
   rename_columns(query.names, column_names);
+  const std::shared_ptr<const catalog::State> state = binder.environment.whole_catalog();
+  refuse_unbounded_forms(*state, query.plan);
+  refuse_other_clauses(query.plan);
+  const bool is_of_rows = !has_aggregate(query.plan);
+  if (is_of_rows) check_view_of_rows(*state, query.plan);
   std::set<std::string> names{"window_status"};
   for (const std::string& name : query.names) {
     if (!names.insert(name).second)
       throw Error(code::kDuplicateColumn, "column \"{}\" specified more than once", name);
   }
   const ViewJoins joins = lookups_to_attributes(binder, query.plan);
-  ViewPlan plan = as_view(binder, query.plan);
+  catalog::ViewDef view{.columns = query.columns()};
+  ViewPlan plan = is_of_rows ? as_view_of_rows(query.plan, view) : as_view(binder, query.plan);
   plan.revise_every = options.revise_every;
   plan.restate_within = options.restate_within;
-  catalog::ViewDef view{.columns = query.columns(), .plan = to_bytes(plan)};
+  view.plan = to_bytes(plan);
   if (const auto* scan = std::get_if<ViewScan>(&query.plan.source)) {
     refuse_labels_of_source(plan, *scan->view);
     view.table = scan->view->table;
     view.dimensions = scan->view->dimensions;
     view.join_sides = scan->view->join_sides;
+    view.reach = scan->view->reach;
     view.source = scan->view->id;
   } else {
     view.table = std::get<TableScan>(query.plan.source).table->id;
     view.dimensions = joins.dimensions;
     view.join_sides = joins.sides;
+    for_each_input(plan,
+                   [&](const Expr& input) { view.reach = std::max(view.reach, window::reach_of(input)); });
   }
-  const partition::TableDef& table = *catalog::find(binder.environment.whole_catalog()->tables, view.table);
+  const partition::TableDef& table = *catalog::find(state->tables, view.table);
   return *window::compile(std::make_shared<catalog::ViewDef>(view), table)->def;
 }
 

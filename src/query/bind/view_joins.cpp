@@ -3,7 +3,10 @@
 #include <fmt/ranges.h>
 
 #include "query/bind/as_of.h"
+#include "query/bind/row_views.h"
+#include "query/bind/view_advice.h"
 #include "query/parse/errors.h"
+#include "query/plan/previous.h"
 #include "window/definition/attribute.h"
 
 namespace millrace::query {
@@ -12,7 +15,7 @@ namespace {
 using partition::TableDef;
 using window::Attribute;
 
-bool is_lookup(const Op& op) { return std::holds_alternative<Lookup>(op); }
+bool is_lookup(const Op& op) { return std::holds_alternative<Lookup>(op) || reach_of(op); }
 
 std::string names_of(const TableDef& table, std::span<const uint32_t> columns) {
   std::vector<std::string> names;
@@ -31,6 +34,20 @@ void advise_on_side(const Relation& side, bool is_right, Join::Kind kind) {
         opaque->reference_table->name);
   }
   const auto* scan = std::get_if<TableScan>(&side.plan.source);
+  if (side.previous) {
+    const TableDef& table = *scan->table;
+    Rows series = table.key;
+    std::erase(series, table.event_time);
+    std::vector<std::string> names;
+    for (const uint32_t column : series) names.push_back(table.schema[column].name);
+    throw Error(
+        sqlstate::kUnsupported,
+        "a materialized view can join PREVIOUS only to the same table's records, by their own time and "
+        "their whole key; write FROM TUMBLE({0}, ...) r, and then JOIN or LEFT JOIN PREVIOUS({0}, r.{1}, "
+        "within => ...) p {2}",
+        table.name, table.schema[table.event_time].name,
+        names.empty() ? "ON true" : fmt::format("USING ({})", fmt::join(names, ", ")));
+  }
   if (!scan || !scan->table->valid_from) return;
   const TableDef& table = *scan->table;
   if (!side.lookup) {
@@ -77,6 +94,18 @@ class Folder {
     binder_.note_copy(node_count(Attribute{join}.expr()) * lookup.columns.size());
     for (size_t i = 0; i < lookup.columns.size(); ++i)
       values_.push_back(Attribute{join, lookup.columns[i], lookup.types[i]}.expr());
+  }
+
+  void operator()(const Window& window) {
+    const std::optional<Duration> reach = reach_of(window);
+    refuse_if(!reach, "a window function over records in a materialized view");
+    check_previous(*reach);
+    reach_ = *reach;
+    window::DimensionJoin join{.time = event_time(), .reach = *reach};
+    for (const Expr& key : window.partition) join.keys.push_back(folded(key));
+    binder_.note_copy(node_count(Attribute{join}.expr()) * window.calls.size());
+    for (const WindowCall& call : window.calls)
+      values_.push_back(Attribute{join, folded(call.args[0]).index, call.type}.expr());
   }
 
   // As in a query, a condition on the record alone goes before the joins, and so guards their keys.
@@ -131,6 +160,21 @@ class Folder {
     });
   }
 
+  void check_previous(Duration reach) const {
+    if (reach_ > 0us && reach_ != reach) {
+      throw Error(sqlstate::kUnsupported,
+                  "all the PREVIOUS of a materialized view must have the same within; join once with the "
+                  "longest, and compare the two records' times for the others");
+    }
+    if (table_.partitions.size() > 1 && std::ranges::count(table_.hash_key, table_.event_time) > 0) {
+      throw Error(sqlstate::kUnsupported,
+                  "a materialized view cannot join PREVIOUS on \"{}\", since its records are spread over the "
+                  "partitions by their time; create the table with a hash key that lacks the time, or WITH "
+                  "(partitions = 1)",
+                  table_.name);
+    }
+  }
+
   void check(const Lookup& lookup, const window::DimensionJoin& join) const {
     const TableDef& dimension = *std::get<TableScan>(lookup.table->source).table;
     if (window::as_written(join.time) != event_time()) {
@@ -164,27 +208,36 @@ class Folder {
   std::vector<Expr> first_terms_;
   std::vector<Expr> later_terms_;
   ViewJoins joins_;
+  Duration reach_{};
 };
 
 }  // namespace
 
-void advise_on_join(const Relation& left, const Relation& right, Join::Kind kind) {
+void advise_on_join(const catalog::State& state, const Relation& left, const Relation& right,
+                    Join::Kind kind) {
   advise_on_side(right, true, kind);
   advise_on_side(left, false, kind);
+  const auto stream_under = [&](const Relation& side) -> partition::TablePtr {
+    if (const auto* scan = std::get_if<TableScan>(&side.plan.source)) return scan->table;
+    const auto* view = std::get_if<ViewScan>(&side.plan.source);
+    return view ? catalog::find(state.tables, view->view->table) : nullptr;
+  };
+  if (stream_under(left) && stream_under(right))
+    throw two_streams(state, *stream_under(left), *stream_under(right));
 }
 
 ViewJoins lookups_to_attributes(Binder& binder, Plan& plan) {
-  if (std::ranges::none_of(plan.ops, is_lookup)) return {};
-  const auto aggregate =
-      std::ranges::find_if(plan.ops, [](const Op& op) { return std::holds_alternative<Aggregate>(op); });
+  const bool folds_rows = !has_aggregate(plan) && std::holds_alternative<TableScan>(plan.source);
+  if (!folds_rows && std::ranges::none_of(plan.ops, is_lookup)) return {};
+  // In a view of rows, the select list stands for it.
+  const auto aggregate = std::find_if(plan.ops.begin(), plan.ops.end() - 1,
+                                      [](const Op& op) { return std::holds_alternative<Aggregate>(op); });
   if (!std::holds_alternative<TableScan>(plan.source) || std::any_of(aggregate, plan.ops.end(), is_lookup)) {
-    throw Error(
-        sqlstate::kUnsupported,
-        "a materialized view can join only records with AS_OF, and not groups or another view's rows; "
-        "join in the query that reads the table, or when you read the view");
+    throw Error(sqlstate::kUnsupported,
+                "a materialized view can join only records with AS_OF or PREVIOUS, and not groups or another "
+                "view's rows; "
+                "join in the query that reads the table, or when you read the view");
   }
-  refuse_if(!plan.scalars.empty(), "a subquery in a materialized view");
-  refuse_if(aggregate == plan.ops.end(), "a materialized view without GROUP BY window_start or window_end");
   Folder folder(binder, plan);
   for (const Op& op : std::span(plan.ops.begin(), aggregate)) std::visit(folder, op);
   plan = folder.finish({aggregate, plan.ops.end()});
@@ -199,7 +252,10 @@ void attributes_to_lookups(const catalog::State& state, std::span<const uint32_t
       if (!window::is_attribute(node)) return {};
       const auto [join, column, type] = Attribute::of(node);
       const auto [first, is_new] = first_columns.try_emplace(Attribute{join}.expr());
-      if (is_new) {
+      if (is_new && join.reach > 0us) {
+        first->second = records.width();
+        add_previous(records, join.reach);
+      } else if (is_new) {
         Lookup lookup = lookup_in(catalog::find(state.tables, dimensions[join.dimension]), join.time);
         std::ranges::transform(join.keys, lookup.keys.begin(), unfolded);
         first->second = records.width();

@@ -6,7 +6,8 @@
 namespace millrace::query {
 
 // For a join in a materialized view that is no lookup. Throws, with advice, if it is of a table.
-void advise_on_join(const Relation& left, const Relation& right, Join::Kind kind);
+void advise_on_join(const catalog::State& state, const Relation& left, const Relation& right,
+                    Join::Kind kind);
 
 // Replaces a view's lookups by attributes, and returns the dimensions that those number. Throws for a lookup
 // that a view cannot have.

@@ -80,6 +80,9 @@ Expr range_edge(Level& level, const Window& window, const Node& node, bool prece
     case TypeId::kDouble:
       offset_type = expr::kDouble;
       break;
+    case TypeId::kTimeOfDay:
+      key = expr::cast(std::move(key), expr::kInterval);  // So that no edge goes round the clock.
+      break;
     case TypeId::kTimestamp:
     case TypeId::kLocalTimestamp:
     case TypeId::kDate:
@@ -88,8 +91,11 @@ Expr range_edge(Level& level, const Window& window, const Node& node, bool prece
     default:
       unsupported(fmt::format("RANGE with an offset over {}", key.type.name()));
   }
-  const std::optional<Expr> offset = level.binder.constant(node, offset_type, "RANGE");
+  std::optional<Expr> offset = level.binder.constant(node, offset_type, "RANGE");
   if (!offset) return key;
+  // As in a sum with a time, days and months count for nothing.
+  if (window.order.front().value.type == expr::kTimeOfDay && offset->value)
+    offset = expr::constant(expr::kInterval, Interval{offset->as<Interval>().micros});
   check_offset(level, *offset);
   const bool descending = window.order.front().descending;
   const bool adds = preceding == descending;

@@ -130,27 +130,25 @@ Task<Batch> list_sessions(Engine& engine, Asker asker) {
 void Activity::start(const Statement& statement, Timestamp now) {
   if (!std::exchange(active, true)) changed_at = now;
   query_started_at = now;
+  query = format::whole_characters(text_without_secrets(statement), kQueryBytesMax);
+}
+
+std::string_view text_without_secrets(const Statement& statement) {
   switch (statement.tree().node_case) {
     case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:
-      query = "CREATE USER ...";
-      break;
+      return "CREATE USER ...";
     case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
-      query = "ALTER USER ...";
-      break;
+      return "ALTER USER ...";
     case PG_QUERY__NODE__NODE_CREATE_SUBSCRIPTION_STMT:
-      query = "CREATE SUBSCRIPTION ...";
-      break;
+      return "CREATE SUBSCRIPTION ...";
     case PG_QUERY__NODE__NODE_ALTER_SUBSCRIPTION_STMT:
-      query = "ALTER SUBSCRIPTION ...";
-      break;
+      return "ALTER SUBSCRIPTION ...";
     case PG_QUERY__NODE__NODE_CREATE_PUBLICATION_STMT:
-      query = "CREATE PUBLICATION ...";
-      break;
+      return "CREATE PUBLICATION ...";
     case PG_QUERY__NODE__NODE_ALTER_PUBLICATION_STMT:
-      query = "ALTER PUBLICATION ...";
-      break;
+      return "ALTER PUBLICATION ...";
     default:
-      query = format::whole_characters(statement.text(), kQueryBytesMax);
+      return statement.text();
   }
 }
 

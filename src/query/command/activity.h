@@ -24,6 +24,9 @@ struct Activity {
   void start(const Statement& statement, Timestamp now);
 };
 
+// Just its first words, if it may have a password.
+std::string_view text_without_secrets(const Statement& statement);
+
 void serve_activity(Engine& engine);
 
 // On the nodes that answer.

@@ -17,7 +17,10 @@ class Keys {
   explicit Keys(const Environment* environment) : environment_(environment) {}
 
   std::string of(const PgQuery__RangeVar* relation, bool is_new = false) const {
-    return relation != nullptr ? of({relation->schemaname, relation->relname}, is_new) : "";
+    if (relation == nullptr) return "";
+    const bool is_temporary = std::string_view(relation->relpersistence) == "t";
+    return of({is_temporary ? std::string(kTemporarySchema) : relation->schemaname, relation->relname},
+              is_new);
   }
 
   std::string of(const QualifiedName& name, bool is_new = false) const {
@@ -119,12 +122,20 @@ std::string role_options(Nodes options, bool adds_members) {
 
 // Such as "add phase; set lateness, zone".
 Actions actions_of(const PgQuery__AlterTableStmt& alter, const Keys& keys) {
+  static const std::map<PgQuery__AlterTableType, std::string> kRowSecurity{
+      {PG_QUERY__ALTER_TABLE_TYPE__AT_EnableRowSecurity, "enable"},
+      {PG_QUERY__ALTER_TABLE_TYPE__AT_DisableRowSecurity, "disable"},
+      {PG_QUERY__ALTER_TABLE_TYPE__AT_ForceRowSecurity, "force"},
+      {PG_QUERY__ALTER_TABLE_TYPE__AT_NoForceRowSecurity, "no force"}};
   bool sets_retention = false;
   std::vector<std::string> parts;
   for (const Node* node : MILLRACE_LIST(alter, cmds)) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
       parts.push_back(fmt::format("add {}", command.def->column_def->colname));
+    } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn) {
+      const bool cascades = command.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
+      parts.push_back(fmt::format("drop {}{}", command.name, cascades ? " cascade" : ""));
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions) {
       const Nodes given = items_of(*command.def);
       std::vector<Node*> options(given.begin(), given.end());
@@ -133,6 +144,8 @@ Actions actions_of(const PgQuery__AlterTableStmt& alter, const Keys& keys) {
       if (!options.empty()) parts.push_back("set " + listed(options));
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
       parts.push_back("owner to " + name_of(command.newowner));
+    } else if (const auto change = kRowSecurity.find(command.subtype); change != kRowSecurity.end()) {
+      parts.push_back(change->second + " row level security");
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
       parts.push_back("reset " + listed(items_of(*command.def)));
     }
@@ -164,10 +177,29 @@ Actions actions_of(const PgQuery__GrantRoleStmt& grant, const Keys& keys) {
 Actions actions_of(const PgQuery__RenameStmt& rename, const Keys& keys) {
   if (rename.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA)
     return one("ALTER SCHEMA", rename.subname, fmt::format("rename to {}", rename.newname));
+  if (rename.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_POLICY)
+    return one("ALTER POLICY", keys.of(rename.relation),
+               fmt::format("rename {} to {}", rename.subname, rename.newname));
   const bool is_column = rename.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN;
-  return one(on_kind("ALTER", is_column ? rename.relation_type : rename.rename_type),
-             keys.of(rename.relation),
-             fmt::format("rename {}{}to {}", rename.subname, is_column ? " " : "", rename.newname));
+  return one(
+      on_kind("ALTER", is_column ? rename.relation_type : rename.rename_type), keys.of(rename.relation),
+      fmt::format("rename {}{}to {}", rename.subname, *rename.subname != '\0' ? " " : "", rename.newname));
+}
+
+// Such as "own_district to north". Its condition has values, and is left out.
+Actions of_policy(std::string action, const auto& policy, const Keys& keys) {
+  return one(std::move(action), keys.of(policy.table),
+             fmt::format("{}{}{}", policy.policy_name, policy.n_roles > 0 ? " to " : "",
+                         listed(MILLRACE_LIST(policy, roles))));
+}
+
+Actions actions_of(const PgQuery__DropStmt& drop, const Keys& keys) {
+  if (drop.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_POLICY) {
+    const Nodes parts = items_of(*drop.objects[0]);
+    return one("DROP POLICY", keys.of(parts, parts.size() - 1), name_of(parts.back()));
+  }
+  return each(keys, on_kind("DROP", drop.remove_type), MILLRACE_LIST(drop, objects),
+              drop.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE ? "cascade" : "");
 }
 
 Actions actions_of(const PgQuery__CreateSchemaStmt& create) {
@@ -182,6 +214,13 @@ Actions actions_of(const PgQuery__CommentStmt& comment, const Keys& keys) {
                comment.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA ? "on schema" : "");
   const Nodes parts = items_of(*comment.object);
   return one("COMMENT", keys.of(parts, parts.size() - 1), "on column " + name_of(parts.back()));
+}
+
+Actions actions_of(const PgQuery__AlterSystemStmt& alter) {
+  const PgQuery__VariableSetStmt& set = *alter.setstmt;
+  if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) return one("ALTER SYSTEM", "", "reset all");
+  return one("ALTER SYSTEM", set.name,
+             set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE ? "set" : "reset");
 }
 
 Actions actions_of(const PgQuery__CallStmt& call) {
@@ -240,9 +279,11 @@ Actions audited_actions(const Node& statement, const Environment* environment) {
     case PG_QUERY__NODE__NODE_COMMENT_STMT:
       return actions_of(*statement.comment_stmt, keys);
     case PG_QUERY__NODE__NODE_DROP_STMT:
-      return each(keys, on_kind("DROP", statement.drop_stmt->remove_type),
-                  MILLRACE_LIST(*statement.drop_stmt, objects),
-                  statement.drop_stmt->behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE ? "cascade" : "");
+      return actions_of(*statement.drop_stmt, keys);
+    case PG_QUERY__NODE__NODE_CREATE_POLICY_STMT:
+      return of_policy("CREATE POLICY", *statement.create_policy_stmt, keys);
+    case PG_QUERY__NODE__NODE_ALTER_POLICY_STMT:
+      return of_policy("ALTER POLICY", *statement.alter_policy_stmt, keys);
     case PG_QUERY__NODE__NODE_CREATE_PUBLICATION_STMT:
       return one("CREATE PUBLICATION", statement.create_publication_stmt->pubname);
     case PG_QUERY__NODE__NODE_ALTER_PUBLICATION_STMT:
@@ -263,6 +304,8 @@ Actions audited_actions(const Node& statement, const Environment* environment) {
     case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
       return one("ALTER ROLE", name_of(statement.alter_role_set_stmt->role),
                  statement.alter_role_set_stmt->setstmt->name);
+    case PG_QUERY__NODE__NODE_ALTER_SYSTEM_STMT:
+      return actions_of(*statement.alter_system_stmt);
     case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
       return each(keys, "DROP ROLE", MILLRACE_LIST(*statement.drop_role_stmt, roles));
     case PG_QUERY__NODE__NODE_GRANT_STMT:

@@ -3,8 +3,10 @@
 #include <absl/strings/ascii.h>
 
 #include "query/command/erase.h"
+#include "query/command/policies.h"
 #include "query/command/publications.h"
 #include "query/command/schemas.h"
+#include "query/command/system_settings.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -49,9 +51,18 @@ void SessionState::notice_skipping(const Error& cause) {
   warn(Error(code::kNotice, "{}, skipping", cause.message()));
 }
 
-std::optional<Instant> SessionState::deadline() const {
-  const std::optional<Duration> timeout = settings.timeout("statement_timeout");
+std::optional<Instant> SessionState::deadline(bool endless) const {
+  std::optional<Duration> timeout = settings.timeout("statement_timeout");
+  if (limits.statement_time && !endless)
+    timeout = std::min(timeout.value_or(Duration::max()), *limits.statement_time);
   return timeout ? std::optional(engine.runtime().now() + *timeout) : std::nullopt;
+}
+
+void SessionState::renew_limits() {
+  const CatalogPtr state = engine.catalog.state();
+  if (std::exchange(limits_version, state->version) != state->version)
+    limits = Limits::of(*state, login.user);
+  settings.show_limits(limits.settings);  // A rollback may have brought back older ones.
 }
 
 Command changing(const Environment& environment, std::vector<catalog::Step> steps, std::string tag) {
@@ -95,11 +106,19 @@ Command bind_command(Binder& binder, const Statement& statement) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       return definition(binder, statement, create_table);
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
+      if (sets_row_security(*node.alter_table_stmt))
+        return definition(binder, *node.alter_table_stmt, set_row_security);
       return definition(binder, statement, alter_table);
+    case PG_QUERY__NODE__NODE_CREATE_POLICY_STMT:
+      return definition(binder, statement, create_policy);
+    case PG_QUERY__NODE__NODE_ALTER_POLICY_STMT:
+      return definition(binder, statement, alter_policy);
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
       if (node.create_table_as_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
         return create_table_as_command(binder, *node.create_table_as_stmt);
       return definition(binder, statement, create_view);
+    case PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT:
+      return definition(binder, *node.refresh_mat_view_stmt, refresh_view);
     case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
       return definition(binder, *node.create_schema_stmt, create_schema);
     case PG_QUERY__NODE__NODE_ALTER_OWNER_STMT:
@@ -111,6 +130,8 @@ Command bind_command(Binder& binder, const Statement& statement) {
     case PG_QUERY__NODE__NODE_DROP_STMT:
       if (node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA)
         return definition(binder, *node.drop_stmt, drop_schemas);
+      if (node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_POLICY)
+        return definition(binder, *node.drop_stmt, drop_policy);
       return definition(binder, *node.drop_stmt,
                         node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_PUBLICATION
                             ? drop_publications
@@ -131,6 +152,8 @@ Command bind_command(Binder& binder, const Statement& statement) {
       return definition(binder, *node.alter_role_stmt, alter_user);
     case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
       return definition(binder, *node.alter_role_set_stmt, alter_role_settings);
+    case PG_QUERY__NODE__NODE_ALTER_SYSTEM_STMT:
+      return definition(binder, *node.alter_system_stmt, alter_system);
     case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
       return definition(binder, *node.drop_role_stmt, drop_users);
     case PG_QUERY__NODE__NODE_GRANT_STMT:
@@ -138,6 +161,8 @@ Command bind_command(Binder& binder, const Statement& statement) {
     case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
       return definition(binder, *node.grant_role_stmt, grant_everywhere);
     case PG_QUERY__NODE__NODE_RENAME_STMT:
+      if (node.rename_stmt->rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_POLICY)
+        return definition(binder, *node.rename_stmt, rename_policy);
       return definition(binder, *node.rename_stmt,
                         node.rename_stmt->rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA
                             ? rename_schema

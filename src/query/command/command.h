@@ -7,9 +7,12 @@
 #include "query/bind/names.h"
 #include "query/command/activity.h"
 #include "query/command/record_effects.h"
+#include "query/command/running_statement.h"
 #include "query/command/session_audit.h"
+#include "query/command/temporary_tables.h"
 #include "query/command/transaction_state.h"
 #include "query/exec/streams/stream.h"
+#include "query/limits.h"
 
 namespace millrace::query {
 
@@ -33,6 +36,7 @@ struct Session::State {
     struct Savepoint {
       std::string name;
       TransactionState draft;
+      TemporaryTables temporary;
       Settings settings;
       Settings settings_at_commit;
       uint64_t writes = 0;
@@ -69,8 +73,10 @@ struct Session::State {
   void warn(Error warning);
   // For what IF [NOT] EXISTS lets pass.
   void notice_skipping(const Error& cause);
-  // When the statement that starts now must have ended.
-  std::optional<Instant> deadline() const;
+  // When the statement that starts now must have ended. If it is `endless`, Rowset applies the user's limit.
+  std::optional<Instant> deadline(bool endless = false) const;
+  // By this node's copy of the catalog.
+  void renew_limits();
 
   void check_login() const { login.check(*engine.catalog.state(), engine.runtime().wall_time()); }
   catalog::Author author() const { return {login.user, login.incarnation.value_or(0)}; }
@@ -91,8 +97,14 @@ struct Session::State {
   void close_cursors_since(uint64_t declared);
   // Call before a transaction changes a setting.
   SettingsAfter& save_settings();
+  // Gives the environment this node's catalog, with the transaction's changes and the temporary tables.
+  Task<> show_catalog_to(Environment& environment);
+  // Whether ROLLBACK has anything to undo.
+  bool has_changes() const { return !draft.empty() || temporary != committed_temporary; }
+  void undo_changes();
   // The draft is gone afterwards, whether or not it could be saved.
   Task<> commit();
+  Task<> commit_draft();  // Its part that is about the cluster's catalog.
   // Saves the draft's definition of a table. See TransactionState::save_definition().
   Task<partition::TablePtr> commit_definition(partition::TablePtr table);
   Task<> commit_unless_in_transaction();
@@ -111,6 +123,8 @@ struct Session::State {
   std::optional<Block> block;
   std::optional<SettingsAfter> settings_after;
   SessionMemory memory{engine.runtime()};
+  TemporaryTables temporary;
+  TemporaryTables committed_temporary;  // Without the changes of the transaction.
   std::map<std::string, KeptStatement> prepared;
   std::list<Rowset*> rowsets;  // All that exist, and so those of cursors and portals.
   std::map<std::string, std::shared_ptr<Cursor>> cursors;
@@ -122,6 +136,9 @@ struct Session::State {
   // Of the tables that the transaction has written to. See hold_watermark().
   std::map<partition::TableId, feed::Transaction> holds;
   std::vector<Error> warnings;
+  Limits limits;
+  std::optional<uint64_t> limits_version;  // Of the catalog.
+  RunningStatement running{engine, login};
   Activity activity;
   SessionAudit audit;
   std::function<void(Interrupt)> interrupt = [](Interrupt) {};
@@ -177,6 +194,8 @@ Task<std::string> alter_table(SessionState& session, Binder& binder, const State
 Task<std::string> create_view(SessionState& session, Binder& binder, const Statement& statement);
 Task<std::string> drop_relations(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop);
 Task<std::string> rename_relation(SessionState& session, Binder& binder, const PgQuery__RenameStmt& rename);
+Task<std::string> refresh_view(SessionState& session, Binder& binder,
+                               const PgQuery__RefreshMatViewStmt& refresh);
 Task<std::string> create_source(SessionState& session, Binder& binder, const Statement& statement);
 Task<std::string> alter_source(SessionState& session, Binder& binder,
                                const PgQuery__AlterSubscriptionStmt& alter);
@@ -195,6 +214,13 @@ Task<std::string> grant_everywhere(SessionState& session, Binder& binder,
 // becomes a notice.
 Task<> change_catalog(SessionState& session, const Environment& environment, std::vector<catalog::Step> steps,
                       std::string_view tolerated = "");
+
+// It is temporary if its key says so.
+Task<> create_reference_table(SessionState& session, const Environment& environment,
+                              catalog::ReferenceTable table, PgQuery__OnCommitAction on_commit,
+                              bool if_not_exists);
+// The environment's catalog without any temporary tables.
+const CatalogPtr& shared_catalog(const Environment& environment);
 
 // The key of the table or view that a statement alters or drops. If it may be missing, and is, that gives a
 // notice and nothing.

@@ -6,6 +6,7 @@
 #include "query/command/rowset.h"
 #include "query/command/writer.h"
 #include "query/deadline.h"
+#include "query/exec/core/stage.h"
 #include "query/parse/errors.h"
 #include "query/pooled_zone.h"
 
@@ -169,12 +170,18 @@ void match_by_name(const Binder& binder, const Target& target, CopyOptions& opti
   }
 }
 
+// Without `names`, it has the columns of `SELECT *`.
 Query whole_table(Binder& binder, const PgQuery__RangeVar& table, const std::vector<std::string>& names) {
   Level level{.binder = binder};
-  OpenQuery rows{bind_table(level, table).plan};
-  for (const uint32_t column : listed_columns(rows.plan.source_columns, names)) {
-    rows.values.push_back(rows.plan.column(column));
-    rows.names.push_back(rows.plan.source_columns[column].name);
+  Relation relation = bind_table(level, table);
+  Schema columns;
+  for (const Scope::Name& name : relation.scope.names) columns.push_back({name.column, name.value.type});
+  OpenQuery rows{std::move(relation.plan)};
+  for (const uint32_t column : listed_columns(columns, names)) {
+    const Scope::Name& name = relation.scope.names[column];
+    if (name.is_hidden && names.empty()) continue;
+    rows.values.push_back(name.value);
+    rows.names.push_back(name.column);
   }
   return std::move(rows).close();
 }
@@ -191,9 +198,12 @@ Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy) {
     check_schema_exists(binder.environment, name_in(*copy.relation));
     const Target target(binder, *copy.relation);
     options.table = copy.relation->relname;
-    const std::vector<uint32_t> listed = listed_columns(target.columns(), names);
+    // Matching by name takes the dropped columns too, whose fields are ignored.
+    const bool goes_by_name = options.format == Format::kParquet && names.empty();
+    const std::vector<uint32_t> listed =
+        goes_by_name ? row_range(0, target.columns().size()) : listed_columns(target.columns(), names);
     options.picks_fields = options.format == Format::kParquet && !names.empty();
-    if (options.format == Format::kParquet && names.empty()) match_by_name(binder, target, options);
+    if (goes_by_name) match_by_name(binder, target, options);
     return {{},
             [target, listed, defaults = target.defaults(binder.environment, listed),
              options](SessionState& session) { return copy_in(session, target, listed, defaults, options); }};

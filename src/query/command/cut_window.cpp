@@ -20,7 +20,7 @@ Task<std::string> ask_clocks(partition::Router& router, const catalog::State& st
   };
   const partition::ClockReading clock = co_await partition::read_clock(router, view.table);
   const partition::ClockState& marks = clock.marks;
-  Timestamp cutoff = marks.cutoff;
+  Timestamp cutoff = view.whole_from(marks.cutoff);
   // A roll-up's saved windows stand in for the records that have gone.
   for (const catalog::Views::Ptr& source : catalog::views_under(state, view)) {
     const partition::RollupMark* rollup = marks.rollups.of_view(source->plan_id());

@@ -41,6 +41,10 @@ NamedObjects::NamedObjects(const catalog::Step& step, const State& committed) {
                    note(kUser, alter.name);
                    for (const std::string& role : std::views::keys(alter.memberships)) note(kUser, role);
                  },
+                 [&](const catalog::ChangePolicy& change) {
+                   if (!change.after) return;
+                   for (const std::string& role : change.after->roles) note(kUser, role);
+                 },
                  [&](const catalog::SetLocked& set) {
                    for (const std::string& user : set.users) note(kUser, user);
                  },

@@ -99,7 +99,7 @@ Task<std::optional<std::string>> relation_to_change(SessionState& session, const
 Task<std::string> drop_relations(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop) {
   const bool tables = drop.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE;
   refuse_if(!is_kind_of_relation(drop.remove_type),
-            "DROP of anything but a schema, table, view, subscription, publication or user");
+            "DROP of anything but a schema, table, view, policy, subscription, publication or user");
   const Environment& environment = binder.environment;
   const catalog::State& state = *environment.catalog;
   // A view goes before those that it reads, which have fewer relations under them.
@@ -133,7 +133,7 @@ Task<std::string> rename_relation(SessionState& session, Binder& binder, const P
   const bool of_column = rename.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN;
   const PgQuery__ObjectType kind = of_column ? rename.relation_type : rename.rename_type;
   refuse_if(of_column ? kind != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE : !is_kind_of_relation(kind),
-            "RENAME of anything but a schema, a table, a table's column or a view");
+            "RENAME of anything but a schema, a table, a table's column, a view or a policy");
   const Environment& environment = binder.environment;
   const catalog::State& state = *environment.catalog;
   if (const auto key =
@@ -147,6 +147,15 @@ Task<std::string> rename_relation(SessionState& session, Binder& binder, const P
     co_await change_catalog(session, environment, {std::move(step)});
   }
   co_return tag_for("ALTER", kind);
+}
+
+// A view is always up to date, so this only checks the statement. Tools such as dbt send it.
+Task<std::string> refresh_view(SessionState&, Binder& binder, const PgQuery__RefreshMatViewStmt& refresh) {
+  refuse_if(refresh.skip_data, "WITH NO DATA");
+  const Environment& environment = binder.environment;
+  const std::string key = existing_key(environment, name_in(*refresh.relation));
+  id_to_alter(environment, key, PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW);
+  co_return "REFRESH MATERIALIZED VIEW";
 }
 
 Task<std::string> move_relation(SessionState& session, Binder& binder,

@@ -7,6 +7,7 @@
 #include "format/array.h"
 #include "format/readers/field_names.h"
 #include "query/bind/stored_query.h"
+#include "query/plan/previous.h"
 #include "window/definition/attribute.h"
 
 namespace millrace::query {
@@ -40,7 +41,9 @@ class Loss {
     const auto as_column = [&](const Expr& node) -> std::optional<Expr> {
       if (!window::is_attribute(node)) return {};
       const auto [join, column, type] = window::Attribute::of(node);
-      if (def.dimensions.at(join.dimension) != table_ || column != open_column_) return {};
+      if ((join.reach > 0us ? def.table : def.dimensions.at(join.dimension)) != table_ ||
+          column != open_column_)
+        return {};
       return expr::column(kJoined, type);
     };
     bool reads = false;
@@ -125,6 +128,12 @@ class Loss {
         for (const uint32_t place : right) places.insert(types.size() + place);
         for_each_expr(op, look_at);
         if (join->adds_mark()) places = left;
+      } else if (reach_of(op)) {
+        // PREVIOUS adds a copy of each column, whether or not anything reads that.
+        for (uint32_t place = types.size(); const auto& call : std::get<Window>(op).calls) {
+          if (places.contains(call.args[0].index)) places.insert(place);
+          ++place;
+        }
       } else {
         for_each_expr(op, look_at);
       }

@@ -1,4 +1,5 @@
 // Statements that give rows: SELECT, SHOW, EXPLAIN, and cursors.
+#include "catalog/model/single_sign_on.h"
 #include "format/parse.h"
 #include "query/command/rowset.h"
 #include "query/deadline.h"
@@ -63,8 +64,12 @@ std::vector<std::string> explain_view(const SessionState& session, const catalog
   return lines;
 }
 
-// A plan has the conditions of all the plain views under it.
+// A plan has the conditions of all the plain views under it, and those of their owners' policies.
 bool has_hidden_query(const Environment& environment, const PlanTraits& traits) {
+  const auto is_anothers = [&](const catalog::Restriction& one) { return one.user != environment.user; };
+  if (std::ranges::any_of(traits.reads.restrictions.each, is_anothers) &&
+      !environment.catalog->allows(environment.user, Right::kAdmin))
+    return true;
   return std::ranges::any_of(traits.reads.plain_views, [&](const auto& view) {
     return !environment.catalog->allows(environment.user, Right::kRead, view.first);
   });
@@ -85,14 +90,19 @@ Task<ExecutionPtr> explain_query(SessionState& session, Plan plan, PlanTraits tr
 class FetchExecution : public Execution {
  public:
   FetchExecution(SessionState& session, std::shared_ptr<Cursor> cursor, uint64_t wanted)
-      : session_(session), deadline_(session.deadline()), cursor_(std::move(cursor)), wanted_(wanted) {}
+      : session_(session),
+        logged_(session.running.entry()),
+        deadline_(session.deadline(cursor->rows.is_endless())),
+        cursor_(std::move(cursor)),
+        wanted_(wanted) {}
 
   Kind kind() const override { return Kind::kRows; }
   const Schema& columns() const override { return cursor_->columns; }
   std::string tag() const override { return fmt::format("FETCH {}", count_); }
 
   Task<> resume() override {
-    deadline_ = session_.deadline();
+    session_.running.resume(logged_);
+    deadline_ = session_.deadline(cursor_->rows.is_endless());
     cursor_->is_fetching = true;
     return cursor_->rows.check_rights();
   }
@@ -127,6 +137,7 @@ class FetchExecution : public Execution {
   }
 
   SessionState& session_;
+  QueryLog::EntryPtr logged_;
   std::optional<Instant> deadline_;
   std::shared_ptr<Cursor> cursor_;
   uint64_t wanted_;
@@ -176,6 +187,9 @@ Command select_command(Binder& binder, const Node& select) {
 }
 
 Command show_command(const SessionState& session, const PgQuery__VariableShowStmt& show) {
+  const catalog::SystemSettings system = catalog::with_defaults(session.engine.catalog.state()->settings);
+  if (const auto found = system.find(show.name); found != system.end())
+    return rows_command(text_table({found->first}, {{found->second}}), {}, "SHOW");
   if (std::string_view(show.name) != "all") {
     return rows_command(text_table({Settings::spelling(show.name)}, {{session.settings.show(show.name)}}), {},
                         "SHOW");

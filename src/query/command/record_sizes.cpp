@@ -22,6 +22,9 @@ size_t compact_bytes(const Batch& records, size_t row) {
 }  // namespace
 
 void check_record_sizes(const Batch& records, const Batch& before, std::string_view refusal) {
+  size_t all_chars = 0;
+  for (const Column& column : records.columns) all_chars += column.strings.chars.size();
+  if (all_chars <= format::kRecordBytesMax) return;
   for (size_t row = 0; row < records.rows; ++row) {
     const size_t bytes = string_bytes(records, row);
     if (bytes > format::kRecordBytesMax && bytes > string_bytes(before, row) &&

@@ -1,6 +1,7 @@
 #include "query/command/reference_table.h"
 
 #include "column/builder.h"
+#include "column/dropped.h"
 #include "expr/evaluator.h"
 #include "expr/group_table.h"
 #include "query/parse/errors.h"
@@ -42,6 +43,7 @@ void check_size(const std::string& table, size_t bytes) {
 }
 
 Task<catalog::Step> replacing_rows(Runtime& runtime, catalog::ReferenceTable table, Batch rows) {
+  rows = without_dropped_values(std::move(rows), table.columns);
   // One that is too large already may lose rows.
   if (rows.rows >= table.rows.rows) check_size(table.name, rows.memory_bytes());
   table.rows = std::move(rows);
@@ -53,6 +55,13 @@ Task<catalog::Step> replacing_rows(Runtime& runtime, catalog::ReferenceTable tab
   };
   table.rows = co_await offload(runtime, Priority::kScan, checked_rows);
   co_return catalog::ReplaceReferenceTable{std::move(table)};
+}
+
+Task<catalog::Step> adding_rows(Runtime& runtime, catalog::ReferenceTable table, Batch added) {
+  BatchBuilder rows(types_of(table.columns));
+  rows.append(table.rows);
+  rows.append(added);
+  return replacing_rows(runtime, std::move(table), rows.view());
 }
 
 }  // namespace millrace::query

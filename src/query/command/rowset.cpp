@@ -1,6 +1,7 @@
 #include "query/command/rowset.h"
 
 #include "base/log.h"
+#include "catalog/model/row_security.h"
 #include "column/builder.h"
 #include "erasure/protocol.h"
 #include "format/printable.h"
@@ -39,7 +40,8 @@ class QueryExecution : public Execution {
   QueryExecution(SessionState& session, Query query, PlanTraits traits, std::string tag,
                  std::optional<CopyOptions> copy)
       : session_(session),
-        deadline_(session.deadline()),
+        logged_(session.running.entry()),
+        deadline_(session.deadline(traits.endless)),
         columns_(query.columns()),
         tag_(std::move(tag)),
         copy_(std::move(copy)),
@@ -56,7 +58,8 @@ class QueryExecution : public Execution {
   }
 
   Task<> resume() override {
-    deadline_ = session_.deadline();
+    session_.running.resume(logged_);
+    deadline_ = session_.deadline(rows_.is_endless());
     return rows_.check_rights();
   }
 
@@ -71,6 +74,7 @@ class QueryExecution : public Execution {
 
  private:
   SessionState& session_;
+  QueryLog::EntryPtr logged_;
   std::optional<Instant> deadline_;
   Schema columns_;
   std::string tag_;
@@ -115,17 +119,39 @@ void refuse_second_reads(Plan& plan) {
   });
 }
 
-// An error does not say whose expression failed, and the view's own may have met a row that it hides.
+bool is_live(const Plan& plan) {
+  const auto* source = std::get_if<Opaque>(&plan.source);
+  const auto ends = [](const Op& op) {
+    return std::holds_alternative<Limit>(op) && std::get<Limit>(op).ends();
+  };
+  return source != nullptr && source->endless && std::ranges::none_of(plan.ops, ends);
+}
+
+// Whether it has rows from more than subscriptions, constants and small tables.
+bool may_be_long(Plan& plan) {
+  bool may = false;
+  for_each_source(plan, [&](const Plan& each) {
+    may |= std::holds_alternative<TableScan>(each.source) || std::holds_alternative<ViewScan>(each.source) ||
+           std::holds_alternative<Series>(each.source) || std::holds_alternative<Recursion>(each.source);
+  });
+  return may;
+}
+
+// An error does not say whose expression failed, and a view's or policy's own may have met a row that it
+// hides.
 Error without_hidden_rows(const Error& error) {
   if (!window::may_quote_a_record(error) || error.is(sqlstate::kNotAllowed)) return error;
-  logger().info("a query through a view failed, and its user was told only the code: {}",
+  logger().info("a query through a view or a policy failed, and its user was told only the code: {}",
                 format::printable(error.message()));
   return {error.code(),
-          "the query has failed, and the reason may quote a row that its view hides; this node's log has it"};
+          "the query has failed, and the reason may quote a row that its view or a policy hides; this "
+          "node's log has it"};
 }
 
 // By a copy of the draft, since a statement's own changes must meet the draft as it was when that was bound.
-Task<CatalogPtr> latest_catalog(TransactionState draft) { co_return co_await draft.catalog(); }
+Task<CatalogPtr> latest_catalog(TransactionState draft, TemporaryTables temporary, std::string user) {
+  co_return temporary.laid_over(co_await draft.catalog(), user);
+}
 
 }  // namespace
 
@@ -146,14 +172,32 @@ Task<> Execution::write_invalid(std::vector<std::string> /*raw_rows*/, std::vect
 }
 Task<> Execution::finish() { co_return; }
 
+PlanTraits::PlanTraits(const Binder& binder)
+    : endless(binder.subscribes),
+      heavy(binder.reads_records && !endless),
+      is_counted(!endless),
+      hides_rows(binder.hides_rows),
+      reads(*binder.environment.catalog, binder.environment.relations_used, endless) {
+  const Environment& environment = binder.environment;
+  std::vector<uint32_t> ids;
+  for (const uint32_t id : std::views::keys(reads.named)) ids.push_back(id);
+  reads.restrictions = catalog::restrictions_of(*environment.catalog, environment.user, ids);
+  if (environment.committed_catalog)
+    reads.committed_restrictions =
+        catalog::restrictions_of(*environment.committed_catalog, environment.user, ids);
+}
+
 MemoryPtr memory_for_query(const SessionState& session, bool may_spill) {
   const Allowance allowance{
       .query = session.engine.runtime().random(),
-      .memory_bytes = session.settings.size_in_bytes("millrace.query_memory").value_or(UINT64_MAX),
+      .memory_bytes = std::min(session.settings.size_in_bytes("millrace.query_memory").value_or(UINT64_MAX),
+                               session.limits.query_memory_bytes.value_or(UINT64_MAX)),
       .work_bytes = session.settings.size_in_bytes("work_mem").value_or(UINT64_MAX),
       .may_spill = may_spill,
-      .user = session.login.user};
-  return std::make_shared<QueryMemory>(session.engine.pool, allowance);
+      .user = session.login.user,
+      .statement = session.running.id()};
+  return std::make_shared<QueryMemory>(session.engine.pool, allowance,
+                                       session.engine.log.usage_of(allowance.statement));
 }
 
 Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
@@ -165,7 +209,8 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
            .allow_incomplete = session.settings.allows_incomplete() && !traits.needs_all_rows,
            .warn = [&session](Error warning) { session.warn(std::move(warning)); },
            .has_read_within = session.has_read_within,
-           .catalog = [&session] { return latest_catalog(session.draft); }},
+           .catalog =
+               [&session] { return latest_catalog(session.draft, session.temporary, session.login.user); }},
       traits_(std::move(traits)),
       types_(plan.types),
       plan_(over_saved_tables(session, std::move(plan))),
@@ -173,8 +218,42 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
   if (session.settings.show("transaction_isolation") == "repeatable read") refuse_second_reads(*plan_);
   tables_ = tables_read(*plan_);
   all_tables_.insert(tables_.begin(), tables_.end());
+  for_each_source(*plan_, [this](const Plan& each) {
+    if (const auto* source = std::get_if<Opaque>(&each.source); source && source->reference_table)
+      kept_tables_.push_back({source->reference_table, source->reference_table->rows.memory_bytes()});
+  });
+  // What follows the LIMIT of a subscription may be a query like any other.
+  traits_.is_counted |= traits_.endless && !is_live(*plan_) && may_be_long(*plan_);
   for (const partition::TableId table : tables_) session.effects.note_read(table);
+  if (const QueryLog::EntryPtr& logged = session.running.entry()) logged->hides_rows |= traits_.hides_rows;
   session.rowsets.push_back(this);
+}
+
+void Rowset::note_suspended() {
+  if (std::exchange(is_suspended_, true) || (!rows_ && !plan_)) return;
+  try {
+    for (KeptTable& table : kept_tables_) table.memory = memory_for(table);
+  } catch (const Error& error) {
+    run_.eviction = error;
+    abandon();
+    plan_.reset();
+    kept_tables_.clear();
+  }
+}
+
+SessionMemory::Held Rowset::memory_for(const KeptTable& table) const {
+  const auto holds_it = [&](const KeptTable& other) {
+    return other.memory && !other.version.owner_before(table.version) &&
+           !table.version.owner_before(other.version);
+  };
+  for (const auto& [pid, session] : session_.engine.sessions) {
+    for (const Rowset* rows : session->rowsets) {
+      if (const auto found = std::ranges::find_if(rows->kept_tables_, holds_it);
+          found != rows->kept_tables_.end())
+        return found->memory;
+    }
+  }
+  return session_.memory.hold(table.bytes, SessionMemory::Use::kRunning);
 }
 
 // A subscription checks before each delivery, and waits while it cannot.
@@ -233,20 +312,37 @@ Task<std::optional<Batch>> Rowset::next() {
   std::optional<Batch> batch;
   std::optional<Error> failure;
   try {
+    if (traits_.is_counted && session_.limits.queries)
+      co_await session_.running.take_place(*session_.limits.queries);
     if (!rows) rows = co_await start();
     if (traits_.heavy) turn = co_await run_.engine.admission.enter(run_.memory->allowance().user);
     run_.waited_for_turn = run_.engine.runtime().now() - asked_at;
-    batch = co_await rows->next();
+    batch = co_await pull(*rows);
   } catch (const Error& error) {
     failure = traits_.hides_rows ? without_hidden_rows(error) : error;
   }
   turn.reset();
   // Only now is it known that nothing was read after a REVOKE. An error can quote a row too.
-  if (!traits_.endless) co_await run_.rights->check();
+  // A subscription checks them only as its own events come.
+  if (!traits_.endless || !all_tables_.empty()) co_await check_rights();
   check_not_ended();
   if (failure) throw Error(*failure);
   interrupted_ = false;
   if (batch) rows_ = std::move(rows);
+  co_return batch;
+}
+
+// The user's limit holds for all of a query's work together, however many batches and fetches it is cut into.
+// A subscription may last for ever, so each of its deliveries starts the count anew.
+Task<std::optional<Batch>> Rowset::pull(Stream& rows) {
+  const std::optional<Duration> limit = session_.limits.statement_time;
+  if (!limit) co_return co_await rows.next();
+  Runtime& runtime = run_.engine.runtime();
+  const auto since = [&] { return run_.working_since.value_or(runtime.now()); };
+  run_.working_since = runtime.now() - worked_;
+  if (worked_ >= *limit) throw timed_out();
+  std::optional<Batch> batch = co_await within_moving(runtime, [&] { return since() + *limit; }, rows.next());
+  worked_ = runtime.now() - since();
   co_return batch;
 }
 
@@ -269,7 +365,8 @@ Task<std::optional<Batch>> Rowset::try_out_of_turn(Plan plan) {
   const Admission::Turn turn = co_await run_.engine.admission.enter_trial(small.user);
   small.query = runtime.random();
   small.memory_bytes /= Admission::kRunningMax;
-  const MemoryPtr memory = std::exchange(run_.memory, std::make_shared<QueryMemory>(run_.engine.pool, small));
+  const MemoryPtr memory = std::exchange(
+      run_.memory, std::make_shared<QueryMemory>(run_.engine.pool, small, run_.memory->usage()));
   try {
     Holding holding(run_.memory);
     co_return co_await within(runtime, runtime.now() + Admission::kTrialTime,

@@ -7,15 +7,12 @@ namespace millrace::query {
 
 // What the binder found out about a plan.
 struct PlanTraits {
-  explicit PlanTraits(const Binder& binder)
-      : endless(binder.subscribes),
-        heavy(binder.reads_records && !endless),
-        hides_rows(binder.hides_rows),
-        reads(*binder.environment.catalog, binder.environment.relations_used, endless) {}
+  explicit PlanTraits(const Binder& binder);
   PlanTraits() = default;
 
   bool endless = false;
-  bool heavy = false;  // It waits for its turn.
+  bool heavy = false;       // It waits for its turn.
+  bool is_counted = false;  // Against millrace.max_queries.
   bool hides_rows = false;
   catalog::ReadRights::Reads reads;
   bool needs_all_rows = false;  // Even if the session allows incomplete answers.
@@ -32,6 +29,7 @@ class Rowset {
   ~Rowset() { session_.rowsets.remove(this); }
 
   const Run& run() const { return run_; }
+  bool is_endless() const { return traits_.endless; }
 
   // Never an empty batch. Throws if an earlier call threw or was cancelled.
   Task<std::optional<Batch>> next();
@@ -46,14 +44,24 @@ class Rowset {
   // If it reads that table, it runs to its end now, and keeps the rows. After a failure it is abandoned.
   Task<> finish_reading(partition::TableId table);
 
-  // It outlasts the request that made it, as a cursor or a suspended portal does.
-  void note_suspended() { is_suspended_ = true; }
+  // It outlasts the request that made it, as a cursor or a suspended portal does. If there is no room for the
+  // reference tables that it reads, it fails from now on.
+  void note_suspended();
+  void check_not_ended() const;
   // For a VACUUM, if it began before `erased_at` and reads one of `tables`: it fails from now on if it has
   // been suspended. Returns false while it is still running, and so may give erased rows.
   bool end_if_older(const std::set<partition::TableId>& tables, Instant erased_at);
 
  private:
-  void check_not_ended() const;
+  // A version of a reference table. The query keeps its rows in memory, also once the table has changed.
+  struct KeptTable {
+    std::weak_ptr<const catalog::ReferenceTable> version;
+    size_t bytes = 0;
+    SessionMemory::Held memory;  // Once suspended. All the node's queries of one version share it.
+  };
+
+  SessionMemory::Held memory_for(const KeptTable& table) const;
+  Task<std::optional<Batch>> pull(Stream& rows);
   Task<std::unique_ptr<Stream>> start();
   Task<std::optional<Batch>> try_out_of_turn(Plan plan);
 
@@ -63,12 +71,14 @@ class Rowset {
   std::vector<Type> types_;
   std::optional<Plan> plan_;                  // Until it starts.
   std::multiset<partition::TableId> tables_;  // That it may yet read.
+  std::vector<KeptTable> kept_tables_;
   std::unique_ptr<Stream> rows_;
   MemoryPtr
       kept_in_;  // After finish_reading(). A session's cursors share one, since each may have a minimum.
   bool interrupted_ = false;
   std::set<partition::TableId> all_tables_;  // Also those that it has finished reading.
   Instant began_at_;
+  Duration worked_{};        // So far, against millrace.max_statement_time.
   bool is_reading_ = false;  // In next().
   bool is_suspended_ = false;
   bool is_ended_ = false;  // By a VACUUM.
@@ -86,6 +96,7 @@ struct Cursor {
         rows(session, std::move(query.plan), traits),
         outlasts_transaction(outlasts_transaction) {
     rows.note_suspended();
+    rows.check_not_ended();
   }
 
   Schema columns;

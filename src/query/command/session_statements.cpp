@@ -111,11 +111,17 @@ std::string run_close(SessionState& session, const std::string& name) {
 }
 
 std::string run_discard(SessionState& session, const PgQuery__DiscardStmt& discard) {
+  if (discard.target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) {
+    session.temporary.drop_all();
+    if (!session.in_transaction()) session.committed_temporary = session.temporary;
+    return "DISCARD TEMP";
+  }
   if (discard.target != PG_QUERY__DISCARD_MODE__DISCARD_ALL) return "DISCARD";
   if (session.block)
     throw Error(code::kActiveTransaction, "DISCARD ALL cannot run inside a transaction block");
   session.close_cursors_since(0);
   forget_named_statements(session);
+  session.temporary = session.committed_temporary = {};
   session.settings.reset_all();
   session.settings_after.reset();
   return "DISCARD ALL";

@@ -55,10 +55,8 @@ Task<ExecutionPtr> create_filled(SessionState& session, const Binder& binder,
     table.rows = co_await read_rows(session, table, std::move(plan), PlanTraits(binder));
     tag = fmt::format("SELECT {}", table.rows.rows);
   }
-  catalog::Step step = catalog::CreateReferenceTable{std::move(table)};
-  co_await change_catalog(session, binder.environment,
-                          with_owner(binder.environment, std::move(step), catalog::bit(Right::kAdmin)),
-                          create.if_not_exists ? sqlstate::kDuplicateTable : "");
+  co_await create_reference_table(session, binder.environment, std::move(table), create.into->on_commit,
+                                  create.if_not_exists);
   co_return completed(std::move(tag));
 }
 
@@ -66,7 +64,7 @@ Task<ExecutionPtr> create_filled(SessionState& session, const Binder& binder,
 
 Command create_table_as_command(Binder& binder, const PgQuery__CreateTableAsStmt& create) {
   binder.needs_confirmed_catalog = true;
-  std::string key = key_of_new_table(binder.environment, *create.into->rel);
+  std::string key = key_of_new_table(binder.environment, *create.into->rel, create.into->on_commit);
   refuse_if(create.into->n_options > 0,
             "CREATE TABLE AS with options (create a stream table, then INSERT into it)");
   Query query = bind_query(binder, *create.query);

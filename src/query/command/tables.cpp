@@ -4,12 +4,14 @@
 #include "catalog/model/renaming.h"
 #include "catalog/model/source_rules.h"
 #include "column/builder.h"
+#include "column/dropped.h"
 #include "expr/evaluator.h"
 #include "format/parse.h"
 #include "format/readers/conventions.h"
 #include "query/bind/column_rules.h"
 #include "query/command/command.h"
 #include "query/command/dimension_table.h"
+#include "query/command/drop_column.h"
 #include "query/command/open_fields.h"
 #include "query/command/reference_table.h"
 #include "query/command/retention.h"
@@ -332,14 +334,28 @@ bool add_column(SessionState& session, Schema& schema, const PgQuery__AlterTable
 }
 
 [[noreturn]] void refuse_alteration() {
-  unsupported("ALTER TABLE other than ADD COLUMN, RENAME, and SET or RESET on a stream table,");
+  unsupported("ALTER TABLE other than ADD COLUMN, DROP COLUMN, RENAME, and SET or RESET on a stream table,");
 }
 
-Task<catalog::Step> altered(SessionState& session, const Environment& environment, partition::TablePtr before,
-                            const Statement& statement) {
+// As in PostgreSQL, columns are dropped before anything else is done.
+std::vector<const Node*> commands_in_order(const Statement& statement) {
+  std::vector<const Node*> commands;
+  for (const bool drops : {true, false}) {
+    for (const Node* node : MILLRACE_LIST(*statement.tree().alter_table_stmt, cmds)) {
+      if ((node->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn) == drops)
+        commands.push_back(node);
+    }
+  }
+  return commands;
+}
+
+// In the steps that these two return, the table's own comes last.
+Task<std::vector<catalog::Step>> altered(SessionState& session, const Environment& environment,
+                                         partition::TablePtr before, const Statement& statement) {
   before->check_is_whole();
+  ColumnDrops drops(session, environment, before->id);
   TableDef table = *before;
-  for (const Node* node : MILLRACE_LIST(*statement.tree().alter_table_stmt, cmds)) {
+  for (const Node* node : commands_in_order(statement)) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
       Columns added{environment, statement.source()};
@@ -347,6 +363,8 @@ Task<catalog::Step> altered(SessionState& session, const Environment& environmen
       const ColumnRule& rule = rule_of(added.rules, 0);
       refuse_if(!rule.default_sql.empty(), "adding a column with a DEFAULT to a stream table or dimension");
       if (rule.length_max) table.rules[table.schema.size() - 1] = rule;
+    } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn) {
+      co_await drops.drop(command, table);
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions) {
       for (const Option& option : options_with_values(items_of(*command.def))) set_option(table, option);
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
@@ -357,14 +375,19 @@ Task<catalog::Step> altered(SessionState& session, const Environment& environmen
   }
   check_defaults(table);
   catalog::AlterTable alter{table};
-  alter.views_checked = co_await check_open_fields(session.engine, environment.catalog, before,
+  alter.views_checked = co_await check_open_fields(session.engine, drops.catalog(), before,
                                                    std::make_shared<TableDef>(std::move(table)));
-  co_return alter;
+  co_return std::move(drops).followed_by(std::move(alter));
 }
 
-Task<catalog::Step> altered(SessionState& session, const Environment& environment,
-                            catalog::ReferenceTable table, const Statement& statement) {
-  for (const Node* node : MILLRACE_LIST(*statement.tree().alter_table_stmt, cmds)) {
+Task<std::vector<catalog::Step>> altered(SessionState& session, const Environment& environment,
+                                         catalog::ReferenceTable table, const Statement& statement) {
+  ColumnDrops drops(session, environment, table.id);
+  for (const Node* node : commands_in_order(statement)) {
+    if (node->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn) {
+      co_await drops.drop(*node->alter_table_cmd, table);
+      continue;
+    }
     if (node->alter_table_cmd->subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) refuse_alteration();
     Columns added{environment, statement.source()};
     if (!add_column(session, table.columns, *node->alter_table_cmd, added)) continue;
@@ -372,7 +395,9 @@ Task<catalog::Step> altered(SessionState& session, const Environment& environmen
     const Expr value = bind_default(environment, added.rules[0], table.columns.back().type);
     table.rows.columns.push_back(expr::repeat(expr::evaluate_constant(value), table.rows.rows));
   }
-  co_return co_await replacing_rows(session.engine.runtime(), table, table.rows);
+  refuse_if(live_columns(table.columns).empty(), "dropping a table's last column");
+  catalog::Step replacement = co_await replacing_rows(session.engine.runtime(), table, table.rows);
+  co_return std::move(drops).followed_by(std::move(replacement));
 }
 
 }  // namespace
@@ -400,27 +425,29 @@ partition::TablePtr stream_table_named(const Environment& environment, std::stri
 
 Task<std::string> create_table(SessionState& session, Binder& binder, const Statement& statement) {
   const PgQuery__CreateStmt& create = *statement.tree().create_stmt;
-  const std::string name = key_of_new_table(binder.environment, *create.relation);
+  const std::string name = key_of_new_table(binder.environment, *create.relation, create.oncommit);
   refuse_if(create.n_inh_relations > 0 || create.of_typename, "INHERITS, PARTITION OF or OF");
   Columns columns = columns_of(binder.environment, statement);
   const std::vector<uint32_t> key = columns.finish_key();
-  catalog::Step step;
   if (create.n_options > 0 || create.partspec) {
+    refuse_if(is_temporary(*binder.environment.catalog, name), "a TEMPORARY stream table or dimension");
     // Earlier releases made such tables.
     if (!binder.environment.catalog->has_relation(name))
       catalog::check_stream_table_name(create.relation->relname);
-    step = define_stream_table(binder.environment,
-                               {.name = name, .schema = columns.schema, .key = key, .rules = columns.rules},
-                               create);
+    catalog::Step step = define_stream_table(
+        binder.environment, {.name = name, .schema = columns.schema, .key = key, .rules = columns.rules},
+        create);
     check_defaults(std::get<catalog::CreateTable>(step).table);
+    co_await change_catalog(session, binder.environment,
+                            with_owner(binder.environment, std::move(step), catalog::bit(Right::kAdmin)),
+                            create.if_not_exists ? sqlstate::kDuplicateTable : "");
   } else {
     const Batch none = BatchBuilder(types_of(columns.schema)).view();
-    step = catalog::CreateReferenceTable{
-        {.name = name, .columns = columns.schema, .key = key, .rows = none, .rules = columns.rules}};
+    catalog::ReferenceTable table{
+        .name = name, .columns = columns.schema, .key = key, .rows = none, .rules = columns.rules};
+    co_await create_reference_table(session, binder.environment, std::move(table), create.oncommit,
+                                    create.if_not_exists);
   }
-  co_await change_catalog(session, binder.environment,
-                          with_owner(binder.environment, std::move(step), catalog::bit(Right::kAdmin)),
-                          create.if_not_exists ? sqlstate::kDuplicateTable : "");
   co_return "CREATE TABLE";
 }
 
@@ -443,17 +470,16 @@ Task<std::string> alter_table(SessionState& session, Binder& binder, const State
   const std::string& name = *key;
   if (const auto reference = catalog::find(environment.catalog->reference_tables, name)) {
     environment.require(Right::kAdmin, reference->id, name);
-    catalog::Step step = co_await altered(session, environment, *reference, statement);
-    co_await change_catalog(session, environment, {std::move(step)});
+    std::vector<catalog::Step> steps = co_await altered(session, environment, *reference, statement);
+    co_await change_catalog(session, environment, std::move(steps));
   } else {
     const partition::TablePtr table = stream_table(*environment.catalog, name);
     environment.require(Right::kAdmin, table->id, name);
-    catalog::Step step = co_await altered(session, environment, table, statement);
-    const TableDef after = std::get<catalog::AlterTable>(step).table;
+    std::vector<catalog::Step> steps = co_await altered(session, environment, table, statement);
+    const TableDef after = std::get<catalog::AlterTable>(steps.back()).table;
     SourcePause pause(session, binder.environment);
     co_await pause.begin(catalog::sources_changed_by(*environment.catalog, after));
     check_new_zone(*environment.catalog, after);
-    std::vector<catalog::Step> steps{std::move(step)};
     std::ranges::move(co_await pause.resuming(), std::back_inserter(steps));
     co_await change_catalog(session, environment, std::move(steps));
     pause.end();

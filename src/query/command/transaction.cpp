@@ -1,6 +1,9 @@
 // Transactions. Changes to the catalog and to reference tables wait in the session's draft until COMMIT.
 // Records are saved at once.
+#include "base/finalized.h"
 #include "catalog/access/tombstones.h"
+#include "catalog/model/single_sign_on.h"
+#include "query/bind/names.h"
 #include "query/command/rowset.h"
 #include "query/parse/errors.h"
 #include "query/pooled_zone.h"
@@ -62,7 +65,7 @@ std::string roll_back(SessionState& session) {
   const uint64_t writes = session.writes();
   leave_block(session);
   roll_back_settings(session);
-  session.take_draft();
+  session.undo_changes();
   session.audit.roll_back();
   session.close_cursors_since(end_transaction(session));
   session.holds.clear();
@@ -98,9 +101,10 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
       throw Error(sqlstate::kLimitExceeded, "a transaction can have at most {} savepoints", kSavepointsMax);
     SessionMemory::Held memory =
         session.memory.hold(2 * sizeof(Block::Savepoint), SessionMemory::Use::kRunning);
-    block.savepoints.push_back({name, session.draft, session.settings, session.settings_after->commit,
-                                session.writes(), block.health, session.cursors_declared, block.is_whole,
-                                session.audit.savepoint(), std::move(memory)});
+    block.savepoints.push_back({name, session.draft, session.temporary, session.settings,
+                                session.settings_after->commit, session.writes(), block.health,
+                                session.cursors_declared, block.is_whole, session.audit.savepoint(),
+                                std::move(memory)});
     return "SAVEPOINT";
   }
   const auto found =
@@ -114,6 +118,7 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
   if (found->writes != session.writes()) throw cannot_undo();
   session.close_cursors_since(found->cursors_declared);
   session.draft = found->draft;
+  session.temporary = found->temporary;
   session.audit.roll_back(found->audited);
   session.settings = found->settings;
   session.settings_after->commit = found->settings_at_commit;
@@ -162,6 +167,7 @@ void SessionState::check_not_aborted(const Node& statement) const {
 }
 
 void SessionState::note_statement() {
+  renew_limits();
   in_transaction() ? effects.end_statement() : effects.end_transaction();
   statement_began = text_arrived.value_or(engine.runtime().wall_time());
   if (current && std::exchange(current->begins_anew, false)) current->began = statement_began;
@@ -209,9 +215,26 @@ SessionState::SettingsAfter& SessionState::save_settings() {
   return settings_after ? *settings_after : settings_after.emplace(settings, settings);
 }
 
+Task<> SessionState::show_catalog_to(Environment& environment) {
+  environment.shared_catalog = co_await draft.catalog();
+  environment.catalog = temporary.laid_over(environment.shared_catalog, login.user);
+  environment.committed_catalog = draft.base();
+}
+
+void SessionState::undo_changes() {
+  take_draft();
+  temporary = committed_temporary;
+}
+
 Task<> SessionState::commit() {
+  TemporaryTables kept = std::exchange(temporary, committed_temporary);
+  kept.apply_on_commit();
+  if (!draft.empty() || audit.awaits_commit()) co_await commit_draft();
+  temporary = committed_temporary = kept;
+}
+
+Task<> SessionState::commit_draft() {
   TransactionState taken = take_draft();
-  if (taken.empty() && !audit.awaits_commit()) co_return;
   taken.set_asked_at(input_arrived_at);
   std::vector<catalog::Dropped> cascaded = co_await taken.cascaded();
   check_login();
@@ -300,7 +323,7 @@ void Session::note_failure() {
   state_->grouping = false;
   state_->text_arrived.reset();
   if (std::optional<Block>& block = state_->block) {
-    const bool goes_on = state_->writes() > 0 && state_->draft.empty() && block->health != Health::kAborted;
+    const bool goes_on = state_->writes() > 0 && !state_->has_changes() && block->health != Health::kAborted;
     block->health = goes_on ? Health::kImpaired : Health::kAborted;
     if (!std::exchange(block->fails_for_aside, false)) block->is_whole = false;
     state_->effects.end_statement();
@@ -311,7 +334,7 @@ void Session::note_failure() {
     state_->holds.clear();
     state_->audit.roll_back();
   }
-  state_->take_draft();
+  state_->undo_changes();
 }
 
 Session::Transaction Session::transaction() const {
@@ -322,19 +345,58 @@ Session::Transaction Session::transaction() const {
 Task<> change_catalog(SessionState& session, const Environment& environment, std::vector<catalog::Step> steps,
                       std::string_view tolerated) {
   session.check_may_change();
+  if (!environment.catalog->users.contains(catalog::kOidcRole) &&
+      std::ranges::any_of(steps, catalog::needs_oidc_role))
+    refuse_until_finalized("single sign-on");
   // This may repeat a statement that dropped the name, gave it anew and then failed.
   if (!tolerated.empty()) {
     for (const catalog::Name& name : catalog::names_given_by(catalog::Together{steps}))
       or_throw(co_await session.engine.catalog.await_removal_of(name));
   }
   try {
-    session.draft.add(environment.catalog, std::move(steps), {session.author(), environment.rights_used},
-                      session.audit.savepoint());
+    TemporaryTables temporary = session.temporary;
+    steps = temporary.take_steps(std::move(steps), session.memory);
+    session.draft.add(shared_catalog(environment), std::move(steps),
+                      {session.author(), environment.rights_used}, session.audit.savepoint());
+    session.temporary = temporary;
   } catch (const Error& error) {
     if (!error.is(tolerated)) throw;
     session.notice_skipping(error);
   }
   co_await session.commit_unless_in_transaction();
+}
+
+Task<> create_reference_table(SessionState& session, const Environment& environment,
+                              catalog::ReferenceTable table, PgQuery__OnCommitAction on_commit,
+                              bool if_not_exists) {
+  const std::string_view tolerated = if_not_exists ? sqlstate::kDuplicateTable : "";
+  if (!is_temporary(*environment.catalog, table.name)) {
+    catalog::Step step = catalog::CreateReferenceTable{std::move(table)};
+    co_return co_await change_catalog(session, environment,
+                                      with_owner(environment, std::move(step), catalog::bit(Right::kAdmin)),
+                                      tolerated);
+  }
+  session.check_may_change();
+  if (is_temporary(session.engine.catalog.state()->next_id))
+    throw Error(sqlstate::kLimitExceeded, "the cluster has used up the ids that temporary tables need");
+  using enum TemporaryTables::OnCommit;
+  try {
+    session.temporary.create(std::move(table),
+                             on_commit == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DROP          ? kDrop
+                             : on_commit == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DELETE_ROWS ? kDeleteRows
+                                                                                             : kPreserveRows,
+                             session.memory);
+  } catch (const Error& error) {
+    if (!error.is(tolerated)) throw;
+    session.notice_skipping(error);
+  }
+  co_await session.commit_unless_in_transaction();
+}
+
+// A statement that has paused a subscription has taken the catalog anew, without the temporary tables.
+const CatalogPtr& shared_catalog(const Environment& environment) {
+  return environment.catalog->schemas.contains(kTemporarySchema) ? environment.shared_catalog
+                                                                 : environment.catalog;
 }
 
 Command transaction_command(const PgQuery__TransactionStmt& statement) {

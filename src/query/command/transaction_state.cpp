@@ -4,6 +4,7 @@
 #include "catalog/model/room.h"
 #include "catalog/model/schemas.h"
 #include "column/builder.h"
+#include "column/dropped.h"
 #include "query/command/contention.h"
 #include "query/command/open_fields.h"
 #include "query/command/reference_table.h"
@@ -63,10 +64,12 @@ uint32_t subject_of(const catalog::Step& step) {
                           return create.table.rollup ? create.table.rollup->view : 0;
                         },
                         [](const catalog::AlterTable& alter) { return alter.table.id; },
+                        [](const catalog::ExpectViews& expected) { return expected.table; },
                         [](const catalog::CreateView& create) { return create.view.table; },
                         [](const catalog::ReplaceView& replace) { return replace.view.id; },
                         [](const catalog::RenameRelation& rename) { return rename.id; },
                         [](const catalog::ResetRetention& reset) { return reset.view; },
+                        [](const catalog::SetRowSecurity& set) { return set.relation; },
                         [](const catalog::Grant& grant) {
                           return (grant.rights & catalog::bit(Right::kOwn)) != 0 ? grant.relations.front()
                                                                                  : 0;
@@ -172,10 +175,7 @@ void TransactionState::keep(Edit edit) {
 
 Task<TransactionState::Edit> TransactionState::with_rows(catalog::ReferenceTable table, Batch added) const {
   const size_t rows_before = table.rows.rows;
-  BatchBuilder rows(types_of(table.columns));
-  rows.append(table.rows);
-  rows.append(added);
-  co_return Edit{.step = co_await replacing_rows(engine_->runtime(), std::move(table), rows.view()),
+  co_return Edit{.step = co_await adding_rows(engine_->runtime(), std::move(table), std::move(added)),
                  .rows_before = rows_before};
 }
 
@@ -272,11 +272,13 @@ Task<std::vector<catalog::Dropped>> TransactionState::cascaded() const {
     named.insert(drop->id);
     cascades |= drop->cascade;
   };
-  std::set<uint64_t> dropping_schemas;  // Such a statement names none of the relations that it has steps for.
+  // A statement that drops a schema or a column names none of the relations that it has steps for.
+  std::set<uint64_t> naming_none;
   for (const auto& edit : std::views::reverse(edits_)) {
-    if (std::holds_alternative<catalog::DropSchema>(edit->step))
-      dropping_schemas.insert(edit->statements.begin(), edit->statements.end());
-    if (!edit->statements.empty() && dropping_schemas.contains(*edit->statements.begin())) {
+    if (std::holds_alternative<catalog::DropSchema>(edit->step) ||
+        std::holds_alternative<catalog::ExpectViews>(edit->step))
+      naming_none.insert(edit->statements.begin(), edit->statements.end());
+    if (!edit->statements.empty() && naming_none.contains(*edit->statements.begin())) {
       cascades = true;
       continue;
     }
@@ -340,6 +342,13 @@ Task<partition::TablePtr> TransactionState::save_alteration(partition::TablePtr 
   const CatalogPtr committed = engine_->catalog.state();
   const partition::TablePtr before = catalog::find(committed->tables, table->id);
   if (!before) throw dropped_meanwhile(table->name);
+  if (count_dropped(table->schema) > count_dropped(before->schema)) {
+    throw Error(
+        sqlstate::kUnsupported,
+        "a write to \"{}\" is saved at once, and so is the table, but ROLLBACK must be able to undo its "
+        "DROP COLUMN; COMMIT that first",
+        table->name);
+  }
   const auto alters = [&](const auto& edit) { return alteration_of(table->id, edit->step) != nullptr; };
   catalog::AlterTable alter{*table};
   const partition::TableDef& earliest =

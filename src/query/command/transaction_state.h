@@ -22,6 +22,8 @@ class TransactionState {
   // This node's copy of the catalog, with the draft's changes. Throws kChangedMeanwhile if they no longer
   // fit. It moves added rows onto the newest table, so it is not for the middle of a statement.
   Task<CatalogPtr> catalog();
+  // The copy that catalog() has just built on. Null if there are no changes.
+  CatalogPtr base() const { return empty() ? nullptr : base_; }
 
   // Adds all the steps, or throws. `seen` is what catalog() last gave. Only the first step may create
   // anything. From then on the draft is good only while `authority` holds in the committed catalog.

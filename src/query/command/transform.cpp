@@ -1,6 +1,7 @@
 #include "query/command/transform.h"
 
 #include "column/builder.h"
+#include "column/dropped.h"
 #include "expr/rewrite.h"
 #include "format/print.h"
 #include "format/readers/record_reader.h"
@@ -138,6 +139,12 @@ Transform::Transform(std::string_view select, const std::string& input_name, con
     if (field.not_null && !absent && std::ranges::count(names, field.name) == 0)
       throw Error(sqlstate::kInvalidParameter, "the transform must give a column named \"{}\"", field.name);
     records.values.push_back(absent ? expr::constant(*absent) : expr::null(field.type));
+  }
+  // What it gives for a dropped column is ignored, as a message's field is.
+  for (size_t i = names.size(); i-- > 0;) {
+    if (find_field(table_, names[i]) || !find_field(table_, as_dropped({names[i]}).name)) continue;
+    names.erase(names.begin() + static_cast<ptrdiff_t>(i));
+    values.erase(values.begin() + static_cast<ptrdiff_t>(i));
   }
   const std::vector<uint32_t> columns = listed_columns(table_, names);
   for (size_t i = 0; i < names.size(); ++i)

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <re2/re2.h>
 
+#include "base/finalized.h"
+#include "catalog/model/single_sign_on.h"
 #include "query/command/revocation.h"
 #include "query/parse/errors.h"
 
@@ -50,6 +52,9 @@ UserOptions user_options(const SessionState& session, const std::string& user, N
       options.administrator = value == "true";
     } else if (name == "canlogin") {
       options.logs_in = value == "true";
+    } else if (name == "bypassrls") {
+      refuse_until_finalized("BYPASSRLS");
+      options.steps.emplace_back(catalog::AlterRole{.name = user, .bypasses_row_security = value == "true"});
     } else if (name == "connectionlimit") {
       const int limit = std::stoi(value.value_or("-1"));
       if (limit < -1) throw Error(sqlstate::kInvalidParameter, "invalid connection limit: {}", limit);
@@ -82,7 +87,7 @@ std::optional<catalog::Verifier> hashed_by_client(const std::string& password) {
 
 Task<catalog::Verifier> verifier_of(const SessionState& session, std::string password) {
   // Whoever knows a password can log in after the token has expired.
-  if (!session.login.token.empty())
+  if (session.login.is_by_token())
     throw Error(sqlstate::kNotAllowed, "a token cannot set a password; log in with one");
   Runtime& runtime = session.engine.runtime();
   if (password.empty()) throw Error(sqlstate::kInvalidParameter, "a user needs a PASSWORD that is not empty");
@@ -93,6 +98,17 @@ Task<catalog::Verifier> verifier_of(const SessionState& session, std::string pas
                              [password = std::move(password), salt = std::string(salt.view())] {
                                return catalog::Verifier::of(password, salt);
                              });
+}
+
+// Whether a new user can do without a password: the cluster has a provider, or the user joins its role.
+bool can_sign_on(const catalog::State& state, const std::vector<catalog::Step>& steps) {
+  const auto joins = [&](const catalog::Step& step) {
+    const auto leads_there = [&](const std::string& role) {
+      return role == catalog::kOidcRole || catalog::may_sign_on(state, role);
+    };
+    return std::ranges::any_of(std::views::keys(std::get<catalog::AlterRole>(step).memberships), leads_there);
+  };
+  return state.settings.contains(catalog::OidcSettings::kIssuer) || std::ranges::any_of(steps, joins);
 }
 
 }  // namespace
@@ -109,9 +125,12 @@ Task<std::string> create_user(SessionState& session, Binder& binder, const PgQue
   UserOptions options = user_options(session, create.role, MILLRACE_LIST(create, options));
   catalog::User user{create.role};
   user.is_locked = !options.logs_in.value_or(create.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER);
-  if (options.password || !user.is_locked) {
+  if (!options.password && !user.is_locked && can_sign_on(*binder.environment.catalog, options.steps)) {
+    refuse_until_finalized("single sign-on");
+  } else if (options.password || !user.is_locked) {
     user.verifier = co_await verifier_of(session, options.password.value_or(""));
-  } else if (is_name_of_right(user.name)) {
+  }
+  if (!user.has_password() && is_name_of_right(user.name)) {
     throw Error(code::kReservedName, "role name \"{}\" is reserved, since GRANT takes it for a right",
                 user.name);
   }
@@ -155,11 +174,26 @@ Task<std::string> alter_role_settings(SessionState& session, Binder& binder,
                 std::string_view(set.name).starts_with("transaction_"),
             "a transaction's characteristic for a role (set default_transaction_read_only)");
   step.resets_settings = set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL;
-  if (!step.resets_settings) {
+  const catalog::State& state = *binder.environment.catalog;
+  if (step.resets_settings && !state.allows(session.login.user, Right::kAdmin)) {
+    // As in PostgreSQL, it leaves what the user may not change.
+    step.resets_settings = false;
+    for (const std::string& name : std::views::keys(state.users.at(step.name)->options.settings)) {
+      if (!Settings::is_limit(name)) step.settings[name] = std::nullopt;
+    }
+  } else if (step.resets_settings) {
+    binder.environment.require(Right::kAdmin);
+  } else {
     std::optional<std::string> value;
     if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) value = setting_value(set);
     if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT) value = session.settings.show(set.name);
-    if (value) Settings().set(set.name, *value, true);  // So that a bad one fails no login.
+    if (Settings::is_limit(set.name)) {
+      refuse_until_finalized(Settings::spelling(set.name));
+      binder.environment.require(Right::kAdmin);
+      if (value) value = Settings::stored_limit(set.name, *value);
+    } else if (value) {
+      Settings().set(set.name, *value, true);  // So that a bad one fails no login.
+    }
     step.settings[Settings::spelling(set.name)] = value;
   }
   co_await change_catalog(session, binder.environment, {std::move(step)});

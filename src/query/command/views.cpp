@@ -2,6 +2,7 @@
 #include "query/command/views.h"
 
 #include "catalog/model/rollups.h"
+#include "catalog/model/schemas.h"
 #include "catalog/model/stacked_views.h"
 #include "expr/rewrite.h"
 #include "partition/clock/client.h"
@@ -9,7 +10,9 @@
 #include "query/bind/stored_query.h"
 #include "query/command/command.h"
 #include "query/command/cut_window.h"
+#include "query/command/drop_column.h"
 #include "query/command/open_fields.h"
+#include "query/command/policies.h"
 #include "query/command/publications.h"
 #include "query/command/retention.h"
 #include "query/parse/errors.h"
@@ -140,7 +143,7 @@ std::optional<catalog::ReplaceView> with_new_options(const catalog::ViewDef& old
 bool computes_alike(const catalog::ViewDef& stored, const catalog::ViewDef& view) {
   const uint32_t table_columns = window::parse_plan(view.plan).table_columns;
   return stored.table == view.table && stored.source == view.source && stored.dimensions == view.dimensions &&
-         stored.columns == view.columns &&
+         stored.columns == view.columns && stored.time_column == view.time_column &&
          widened_plan(stored, table_columns) == widened_plan(view, table_columns);
 }
 
@@ -160,6 +163,7 @@ catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& c
     }
   }
   catalog::ViewDef view = bind_view(binder, *create.query, MILLRACE_LIST(*create.into, col_names), options);
+  refuse_if(binder.environment.uses_temporary_table, "a view of a temporary table");
   // Whoever may read a plain view need have no right on its table.
   for (const auto& [id, name] : binder.environment.relations_used)
     refuse_if(binder.environment.catalog->plain_views.contains(name),
@@ -214,6 +218,7 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
     view.authors = authors_of_replacement(environment);
     window::note_replaced(view, *environment.catalog->views.at(view.name));
     check_publications_of(*environment.catalog, view);
+    check_keeps_policies(*environment.catalog, view);
     steps.emplace_back(catalog::ReplaceView{.view = view, .source_fingerprint = bound_to});
   } else {
     const catalog::ViewDef& old = *environment.catalog->views.at(view.name);
@@ -222,7 +227,10 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   if (source && !steps.empty() &&
       !(create.if_not_exists && catalog::find(environment.catalog->views, view.name)))
     co_await check_old_windows(session, *source, window::window_of(view.plan));
-  if (!steps.empty()) expect_open_fields(*environment.catalog, view, steps);
+  if (!steps.empty()) {
+    expect_open_fields(*environment.catalog, view, steps);
+    expect_columns(*environment.catalog, view, steps);
+  }
   if (const auto old = catalog::find(environment.catalog->views, view.name); old && create.if_not_exists) {
     // It may be the repeat of a statement that could not tell the table's clock.
     const CatalogPtr committed = session.engine.catalog.state();
@@ -252,9 +260,18 @@ Command create_plain_view_command(Binder& binder, const Statement& statement) {
     check_views_above(environment, view);
   }
   std::vector<catalog::Step> steps{catalog::PutPlainView{view}};
-  if (view.id == 0)
-    steps = with_owner(environment, steps.front(), view.sources.empty() ? catalog::bit(Right::kRead) : 0);
+  const catalog::State& state = *environment.catalog;
+  const uint8_t rights = view.sources.empty() ? catalog::bit(Right::kRead) : 0;
+  if (state.layout >= 8 && state.users.contains(environment.user)) {
+    // It reads by its owner's rights, so even an administrator must own it: they may be demoted.
+    const uint32_t id = view.id == 0 ? catalog::next_draft_id(state) : view.id;
+    const uint8_t all = rights | catalog::bit(Right::kOwn);
+    if (catalog::owner_of(state, id).empty()) steps.emplace_back(catalog::Grant{environment.user, {id}, all});
+  } else if (view.id == 0) {
+    steps = with_owner(environment, steps.front(), rights);
+  }
   expect_open_fields(*environment.catalog, view, steps);
+  expect_columns(*environment.catalog, view, steps);
   return changing(environment, std::move(steps), "CREATE VIEW");
 }
 

@@ -288,6 +288,8 @@ partition::TablePtr bind_called_table(Binder& binder, const Expr& name, Right ri
   if (!name.is_null()) {
     table = stream_table_named(binder.environment, *name.value);
     binder.environment.require(right, table->id, table->name);
+    // An owner whom the policies bind could reach hidden records by their keys or times.
+    if (right == Right::kAdmin) binder.environment.refuse_if_restricted(table->id, table->name);
     if (zone_by_table(binder.environment.settings, table->options.zone) != table->options.zone) {
       binder.environment.context.lacks_zone = true;
     } else if (!binder.environment.settings.has_zone()) {

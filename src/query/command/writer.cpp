@@ -22,10 +22,10 @@ bool has_right(const SessionState& session, Right right, const partition::TableD
 
 class StreamWriter : public Writer {
  public:
-  StreamWriter(SessionState& session, partition::TablePtr table, QualifiedName name,
+  StreamWriter(SessionState& session, partition::TablePtr table, const Target& target,
                TakeConflicts take_conflicts)
       : session_(session),
-        name_(std::move(name)),
+        name_(target.given_name),
         take_conflicts_(std::move(take_conflicts)),
         feed_(session.settings.show("millrace.feed")),
         request_(session.engine.feeds.begin(
@@ -39,6 +39,7 @@ class StreamWriter : public Writer {
              .may_correct = [this] { return has_right(session_, Right::kUpdate, *request_.table()); },
              .revives = true,
              .keeps_conflicts_out = take_conflicts_ != nullptr,
+             .doubts_positions = target.may_be_stale,
              .author = session.audit.author()},
             session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver)),
         ended_one_(session.engine.runtime()) {
@@ -52,6 +53,8 @@ class StreamWriter : public Writer {
   }
 
   Task<> write(Batch rows) override {
+    // A token's expiry changes no epoch, so no partition would have the terms met again.
+    session_.check_login();
     rows = fit_lengths(std::move(rows), request_.table()->rules);
     partition::check_records(*request_.table(), rows);  // A write that fails later counts as perhaps made.
     const auto send = [this, rows](Duration /*waited*/) mutable {
@@ -73,6 +76,7 @@ class StreamWriter : public Writer {
   Task<> await_outcomes() override { return wait_for_fewer_than(1); }
 
   Task<> write_invalid(std::vector<std::string> raw_rows, std::vector<std::string> causes) override {
+    session_.check_login();
     size_t bytes = 0;
     for (const std::string& raw : raw_rows) bytes += raw.size();
     for (const std::string& cause : causes) bytes += cause.size();
@@ -208,8 +212,12 @@ class ReferenceWriter : public Writer {
   }
 
   Task<uint64_t> finish() override {
-    co_await session_.draft.add_rows(target_.catalog, target_.reference->id, added_.view(),
-                                     session_.author());
+    if (is_temporary(*target_.catalog, target_.name())) {
+      catalog::Step step = co_await adding_rows(session_.engine.runtime(), *target_.reference, added_.view());
+      session_.temporary.take_steps({std::move(step)}, session_.memory);
+    } else {
+      co_await session_.draft.add_rows(target_.catalog, target_.id(), added_.view(), session_.author());
+    }
     co_await session_.commit_unless_in_transaction();
     co_return added_.size();
   }
@@ -229,12 +237,14 @@ Task<> hold_watermark(SessionState& session, partition::TablePtr table) {
 }  // namespace
 
 Target::Target(Binder& binder, const PgQuery__RangeVar& relation, Right right)
-    : catalog(binder.environment.catalog), given_name(name_in(relation)) {
+    : catalog(shared_catalog(binder.environment)),
+      given_name(name_in(relation)),
+      may_be_stale(binder.environment.may_be_stale) {
   // PostgreSQL tells of a missing schema in all but INSERT, UPDATE and DELETE.
   if (right == Right::kTruncate || right == Right::kAdmin)
     check_schema_exists(binder.environment, given_name);
   const std::string name = existing_key(binder.environment, given_name);
-  reference = catalog::find(catalog->reference_tables, name);
+  reference = catalog::find(binder.environment.catalog->reference_tables, name);
   if (!reference) stream = stream_table(*catalog, name);
   binder.needs_confirmed_catalog |= reference != nullptr;
   binder.environment.require(right, id(), name);
@@ -285,10 +295,10 @@ Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
     const partition::TablePtr table = co_await ready_for_records(session, target.stream);
     // A failure undoes the reference rows that the transaction has made, and a second run makes others.
     const bool may_copy_now =
-        target.may_get_reference_rows && session.effects.has_used_now() && !session.draft.empty();
+        target.may_get_reference_rows && session.effects.has_used_now() && session.has_changes();
     if (target.gets_other_keys_again || may_copy_now) session.effects.note_unrepeatable();
     co_await hold_watermark(session, table);
-    co_return std::make_unique<StreamWriter>(session, table, target.given_name, std::move(take_conflicts));
+    co_return std::make_unique<StreamWriter>(session, table, target, std::move(take_conflicts));
   }
   session.check_may_change();
   co_return std::make_unique<ReferenceWriter>(session, std::move(target));

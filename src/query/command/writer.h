@@ -19,8 +19,9 @@ struct Target {
   // A constant for each column. It is NULL for those that the statement has `given`.
   std::vector<Expr> defaults(const Environment& environment, std::span<const uint32_t> given) const;
 
-  CatalogPtr catalog;
+  CatalogPtr catalog;  // Without temporary tables.
   QualifiedName given_name;
+  bool may_be_stale;  // As in Environment.
   partition::TablePtr stream;
   std::shared_ptr<const catalog::ReferenceTable> reference;  // If it is no stream table.
   bool gets_other_keys_again = false;  // From a second run of the statement, as with now() in a key.

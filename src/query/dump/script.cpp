@@ -8,13 +8,15 @@
 #include "catalog/model/rollups.h"
 #include "catalog/model/schemas.h"
 #include "catalog/model/stacked_views.h"
+#include "column/dropped.h"
 #include "expr/rewrite.h"
 #include "format/print.h"
 #include "query/bind/column_rules.h"
+#include "query/bind/policies.h"
 #include "query/bind/stored_query.h"
+#include "query/bind/stored_text.h"
 #include "query/command/schemas.h"
 #include "query/command/views.h"
-#include "query/dump/stored_text.h"
 #include "query/exec/core/stage.h"
 
 namespace millrace::query {
@@ -144,6 +146,7 @@ class Writer {
                 [&](const catalog::ViewDef& view) { return catalog::views_under(state_, view).size(); });
     write_views(state_.plain_views,
                 [&](const catalog::PlainView& view) { return state_.relations_under(view.id).size(); });
+    for (const auto& [name, user] : state_.users) write_limits(*user);
     for (const auto& [name, user] : state_.users) write_grants(*user);
     for (const auto& [name, source] : state_.sources)
       note(fmt::format("Subscription {:?} is left out.", name));
@@ -214,7 +217,8 @@ class Writer {
   std::string columns_clause(const Schema& columns, std::span<const uint32_t> key,
                              const ColumnRules& rules) const {
     std::vector<std::string> lines;
-    for (uint32_t place = 0; const auto& [name, type, not_null] : columns) {
+    for (const uint32_t place : live_columns(columns)) {
+      const auto& [name, type, not_null] = columns[place];
       const ColumnRule& rule = rule_of(rules, place);
       std::string line = quote_name(name) + " " +
                          (rule.length_max ? fmt::format("varchar({})", *rule.length_max) : type.name());
@@ -222,7 +226,6 @@ class Writer {
       if (!rule.default_sql.empty())
         line += " DEFAULT " + default_of(rule, type) + (rule.default_sql.contains("--") ? "\n" : "");
       lines.push_back(std::move(line));
-      ++place;
     }
     if (!key.empty()) lines.push_back("PRIMARY KEY " + names_of(columns, key));
     return fmt::format("(\n  {}\n)", fmt::join(lines, ",\n  "));
@@ -269,10 +272,18 @@ class Writer {
     if (plan.restate_within) options.add("restate_within", length_as_text(plan.restate_within));
     if (const partition::TablePtr saved = catalog::saved_windows_of(state_, view.id))
       options.add("retention", length_as_text(saved->rollup->retention));
-    const std::string create = fmt::format("CREATE MATERIALIZED VIEW {}{} AS\n{}", head_of(view, text),
-                                           options.clause(), text.query);
-    const Statement parsed = Statement::parse(create).at(0);
-    const auto means_the_same = [&](const Locale& locale) {
+    const std::string head =
+        fmt::format("CREATE MATERIALIZED VIEW {}{} AS\n", head_of(view, text), options.clause());
+    std::vector<std::string> creates{head + text.query};
+    // Its `*` may take columns that a dimension has gained since, and no plan says which those are.
+    if (view.is_of_rows() && !view.dimensions.empty()) {
+      const std::string names = names_of(view.columns, row_range(0, view.columns.size()));
+      creates.push_back(fmt::format("{}SELECT {} FROM (\n{}\n) AS picked{}", head,
+                                    names.substr(1, names.size() - 2), text.query,
+                                    text.lists_columns ? " " + names : ""));
+    }
+    const auto means_the_same = [&](const std::string& create, const Locale& locale) {
+      const Statement parsed = Statement::parse(create).at(0);
       try {
         Binder binder{environment_in(locale)};
         return computes_alike(view, define_view(binder, *parsed.tree().create_table_as_stmt));
@@ -282,11 +293,15 @@ class Writer {
     };
     const std::vector<Locale> locales =
         view.zone.empty() ? likely_locales(state_, view) : std::vector<Locale>{{view.zone, view.date_style}};
-    const auto found = std::ranges::find_if(locales, means_the_same);
+    auto found = locales.end();
+    const auto create = std::ranges::find_if(creates, [&](const std::string& one) {
+      found = std::ranges::find_if(locales, std::bind_front(means_the_same, one));
+      return found != locales.end();
+    });
     use(found != locales.end() ? *found : locales.front(), {});
     if (found == locales.end())
       doubt(fmt::format("The query of {} does not give the plan that the view has, so check it.", view.name));
-    add("{}", create);
+    add("{}", create != creates.end() ? *create : creates.front());
     write_attributes("MATERIALIZED VIEW", view, view.columns);
   }
 
@@ -318,6 +333,37 @@ class Writer {
 
   void write_attributes(std::string_view kind, const auto& relation, const Schema& columns) {
     write_attributes(kind, name_in_sql(state_, relation.name), relation.id, columns);
+    write_row_security(kind, name_in_sql(state_, relation.name), row_security_of(state_, relation.id),
+                       columns);
+  }
+
+  void write_row_security(std::string_view kind, const std::string& relation,
+                          const catalog::RowSecurity& security, const Schema& columns) {
+    if (security.is_enabled) add("ALTER {} {} ENABLE ROW LEVEL SECURITY", kind, relation);
+    if (security.is_forced) add("ALTER {} {} FORCE ROW LEVEL SECURITY", kind, relation);
+    for (const auto& [name, policy] : security.policies) {
+      std::vector<std::string> roles;
+      for (const std::string& role : policy->roles) {
+        roles.push_back(quote_name(role));
+        if (!state_.users.contains(role))
+          doubt(
+              fmt::format("Policy {} on {} names the role {}, which does not exist.", name, relation, role));
+      }
+      if (roles.empty()) roles.emplace_back("PUBLIC");
+      use({policy->condition.zone, policy->condition.date_style}, {});
+      add("CREATE POLICY {} ON {}{}{} TO {} USING ({})", quote_name(name), relation,
+          policy->is_restrictive ? " AS RESTRICTIVE" : "", policy->is_only_for_select ? " FOR SELECT" : "",
+          fmt::join(roles, ", "), sql_of(policy->condition, columns));
+    }
+  }
+
+  void write_limits(const catalog::User& user) {
+    if (user.bypasses_row_security) add("ALTER ROLE {} BYPASSRLS", quote_name(user.name));
+    for (const auto& [name, value] : user.options.settings) {
+      if (Settings::is_limit(name))
+        add("ALTER ROLE {} SET {} = {}", quote_name(user.name), name,
+            as_literal(Settings::shown(name, value)));
+    }
   }
 
   // Its owner and its comments.

@@ -9,6 +9,8 @@
 #include "query/optimize/view_read.h"
 #include "query/parse/overloaded.h"
 #include "query/plan/fragment.h"
+#include "query/plan/previous.h"
+#include "query/plan/view_start.h"
 #include "window/definition/attribute.h"
 
 namespace millrace::query {
@@ -37,6 +39,9 @@ void mark_partners(Plan& plan) {
   }
 }
 
+// What stands in for the start of a view, which is known only when the plan runs.
+Expr earliest_start() { return expr::constant(expr::kTimestamp, micros(kBeginningOfTime)); }
+
 class Explainer {
  public:
   Explainer(std::vector<std::string>& lines, std::set<uint32_t>& explained, size_t depth)
@@ -44,7 +49,13 @@ class Explainer {
 
   // Returns the names of the plan's columns.
   Names plan(Plan plan) {
-    for (const Plan::Scalar& scalar : plan.scalars) {
+    for (const Plan::Scalar& scalar : std::vector(plan.scalars)) {
+      // It only ever narrows the scan's time, and as a parameter it would hide how the scan runs.
+      if (const auto* source = std::get_if<Opaque>(&scalar.plan->source);
+          source && (source->label == kViewStart || source->label == kCheckedViewStart)) {
+        substitute(plan, scalar.parameter, earliest_start());
+        continue;
+      }
       line("First, for {}:", expr::to_sql(expr::parameter(scalar.parameter, scalar.plan->types.front())));
       nested(*scalar.plan);
     }
@@ -126,7 +137,15 @@ class Explainer {
     for (const Op& op : ops) std::visit([this](const auto& held) { step(held); }, op);
   }
 
-  void step(const Filter& filter) { line("Filter: {}", sql({filter.condition})); }
+  void step(const Filter& filter) {
+    std::vector<Expr> terms = expr::conjuncts(filter.condition);
+    const auto is_stand_in = [](const Expr& term) {
+      return term.is_call(">=") && term.args[1] == earliest_start();
+    };
+    if (std::erase_if(terms, is_stand_in) == 0) return line("Filter: {}", sql({filter.condition}));
+    if (!terms.empty()) line("Filter: {}", sql({expr::conjunction(std::move(terms))}));
+  }
+
   void step(const Distinct& distinct) { line("Distinct: {}", sql(distinct.keys)); }
   void step(const Limit& limit) { line("Limit: {}, offset {}", sql({limit.count}), row_offset(limit)); }
 
@@ -186,6 +205,12 @@ class Explainer {
 
   void step(const Window& window) {
     Names calls;
+    if (const std::optional<Duration> reach = reach_of(window)) {
+      for (const WindowCall& call : window.calls) calls.push_back(sql({call.args[0]}));
+      line("Previous record ({}) by ({}), within {} s", listed(calls), sql(window.partition), *reach / 1.0s);
+      for (const std::string& column : calls) names_.push_back("previous." + column);
+      return;
+    }
     for (const WindowCall& call : window.calls) calls.push_back(call.name);
     line("Window functions: {}; partition ({}), order ({})", listed(calls), sql(window.partition),
          sql_of_order(window.order));

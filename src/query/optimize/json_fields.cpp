@@ -20,6 +20,7 @@ void scan_fields_apart(Plan& plan) {
   auto* scan = std::get_if<TableScan>(&plan.source);
   const auto last = std::ranges::find_if(plan.ops, makes_new_columns);
   if (!scan || scan->aside || last == plan.ops.end()) return;
+  if (std::ranges::count(plan.source_columns, expr::kJsonb, &Field::type) == 0) return;
   const auto for_each_value = [&](const ExprVisitor& visit) {
     for (auto op = plan.ops.begin(); op <= last; ++op) for_each_expr(*op, visit);
   };

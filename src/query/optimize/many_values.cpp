@@ -9,6 +9,7 @@
 #include "query/optimize/optimize.h"
 #include "query/parse/errors.h"
 #include "query/parse/overloaded.h"
+#include "query/plan/implied_equalities.h"
 
 namespace millrace::query {
 namespace {
@@ -117,7 +118,9 @@ class Rewriter {
     std::set<uint32_t> settled;
     for (const Expr& term : terms) {
       const auto sides = is_correlated(join_, term) ? as_equality(join_, term) : std::nullopt;
-      has_equality |= sides.has_value();
+      has_equality |= std::ranges::any_of(implied_equalities(term), [this](const Expr& equality) {
+        return is_correlated(join_, equality) && as_equality(join_, equality);
+      });
       if (!sides || !sides->first.is_column() || !is_plain(sides->first.type)) continue;
       keys_.push_back(shift_columns(sides->first, front_));
       const Expr& outer = sides->second;

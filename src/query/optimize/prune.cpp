@@ -2,6 +2,7 @@
 
 #include "expr/rewrite.h"
 #include "query/optimize/optimize.h"
+#include "query/plan/previous.h"
 
 namespace millrace::query {
 namespace {
@@ -30,6 +31,15 @@ Needs needs_of(Op& op, uint32_t input_width, Needed output) {
   } else if (!makes_new_columns(op)) {
     used = output;
     if (const auto* join = std::get_if<Join>(&op); join && join->adds_mark()) used.erase(input_width);
+    // PREVIOUS has a call for every column of its table.
+    if (reach_of(op)) {
+      std::vector<WindowCall>& calls = std::get<Window>(op).calls;
+      std::vector<WindowCall> kept;
+      for (const uint32_t index : std::ranges::subrange(output.lower_bound(input_width), output.end()))
+        kept.push_back(std::move(calls[index - input_width]));
+      calls = std::move(kept);
+      if (calls.empty()) op = Filter{expr::boolean(true)};
+    }
   }
   for_each_expr(op, [&](const Expr& value) { expr::add_columns_used(value, used); });
   const auto boundary = used.lower_bound(input_width);
@@ -75,6 +85,9 @@ class Rebuilder {
       for (uint32_t i = 0; i < output_width; ++i) places_[i] = i;
     } else if (auto* lookup = std::get_if<Lookup>(&op)) {
       narrow_lookup(*lookup, needs);
+    } else if (reach_of(op)) {
+      places_.erase(places_.lower_bound(needs.input_width), places_.end());
+      for (uint32_t place = width; const uint32_t index : needs.right) places_[index] = place++;
     } else if (!join || join->adds_mark()) {
       places_.erase(places_.lower_bound(needs.input_width), places_.end());
       for (uint32_t i = needs.input_width; i < output_width; ++i) places_[i] = width + i - needs.input_width;

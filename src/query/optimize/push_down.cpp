@@ -4,6 +4,7 @@
 #include "expr/rewrite.h"
 #include "query/optimize/optimize.h"
 #include "query/parse/overloaded.h"
+#include "query/plan/previous.h"
 
 namespace millrace::query {
 namespace {
@@ -224,8 +225,10 @@ Terms pass(Op& op, size_t position, uint32_t width, Terms& terms) {
     } else if (join && join->kind == Join::Kind::kRight && term.may_move_as(term.value) &&
                uses_only(term.value, width, UINT32_MAX)) {
       if (guards.move(term, term.value, Place::kRightSide, right)) continue;
-    } else if (const auto* hop = std::get_if<Hop>(&op)) {
-      const std::optional<Expr> implied = implied_by_window_bound(*hop, width, term.value);
+    } else {
+      const auto* hop = std::get_if<Hop>(&op);
+      const std::optional<Expr> implied =
+          hop ? implied_by_window_bound(*hop, width, term.value) : implied_before_previous(op, term.value);
       if (implied && term.may_move_as(*implied))
         append(moved, *implied, {.is_past_barrier = term.is_past_barrier});
     }

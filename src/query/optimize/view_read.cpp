@@ -2,6 +2,7 @@
 
 #include "expr/rewrite.h"
 #include "query/plan/scan_bounds.h"
+#include "window/definition/end_set.h"
 #include "window/definition/plan.h"
 
 namespace millrace::query {
@@ -11,9 +12,15 @@ using window::ViewPlan;
 
 bool is_edge(const Expr& output) { return output.is_column() && output.index < ViewPlan::kFirstKey; }
 
-TimeRange ends_allowed(const ViewPlan& view, std::vector<Expr> terms) {
+TimeRange ends_allowed(const ViewPlan& view, std::optional<uint32_t> time_column, std::vector<Expr> terms) {
   const window::Windows windows(view.window);
   TimeRange ends;
+  if (time_column) {
+    const TimeRange times = take_time_range(terms, *time_column);
+    if (window::kUsableTime.contains(times.begin)) ends.begin = times.begin + 1us;
+    if (window::kUsableTime.contains(times.end))
+      ends.end = windows.first_ending_after(times.end - 1us).end + 1us;
+  }
   for (uint32_t i = 0; i < view.outputs.size(); ++i) {
     if (!is_edge(view.outputs[i])) continue;
     TimeRange range = take_time_range(terms, i);
@@ -38,7 +45,7 @@ std::optional<Order> deciding_order(const Aggregate& aggregate) {
 }
 
 // Makes the plan stop early if it wants windows by their time. Returns whether it wants the latest.
-bool stop_early(Plan& plan, const ViewPlan& view) {
+bool stop_early(Plan& plan, const ViewPlan& view, std::optional<uint32_t> time_column) {
   std::set<uint32_t> edges;
   const auto find_edges = [&](std::span<const Expr> values, const auto& test) {
     std::set<uint32_t> found;
@@ -52,6 +59,7 @@ bool stop_early(Plan& plan, const ViewPlan& view) {
   };
 
   find_edges(view.outputs, is_edge);
+  if (time_column) edges.insert(*time_column);
   for (auto op = plan.ops.begin(); op != plan.ops.end(); ++op) {
     if (const auto* project = std::get_if<Project>(&*op)) {
       find_edges(project->values, is_edge_here);
@@ -61,7 +69,8 @@ bool stop_early(Plan& plan, const ViewPlan& view) {
       return sort->batches_in_order && sort->keys.front().descending;
     } else if (const auto* aggregate = std::get_if<Aggregate>(&*op)) {
       const std::optional<Order> order = deciding_order(*aggregate);
-      if (!order || !is_edge_here(order->value)) return false;
+      // A window's records are not in the order of their times.
+      if (!order || time_column || !is_edge_here(order->value)) return false;
       plan.ops.emplace(op, Limit{.count = expr::constant(expr::kBigint, int64_t{1})});
       return order->descending;
     } else if (!std::holds_alternative<Filter>(*op)) {
@@ -77,15 +86,17 @@ window::ReadRequest plan_view_read(Plan& plan) {
   window::ReadRequest request{.view = std::get<ViewScan>(plan.source).view};
   ViewPlan view = window::parse_plan(request.view->plan);
   view.outputs.resize(request.view->columns.size());  // A plain view knows only those that it had.
+  std::optional<uint32_t> time_column = request.view->time_column;
+  if (time_column >= view.outputs.size()) time_column.reset();
   if (const auto* filter = plan.ops.empty() ? nullptr : std::get_if<Filter>(&plan.ops.front())) {
     const std::vector<Expr> terms = expr::conjuncts(filter->condition);
-    request.ends = ends_allowed(view, terms);
+    request.ends = ends_allowed(view, time_column, terms);
     request.terms = terms;
     const Expr is_final =
         expr::call("=", {expr::column(view.outputs.size(), expr::kText), expr::text("final")});
     request.finals_only = std::ranges::find(terms, is_final) != terms.end();
   }
-  request.descending = stop_early(plan, view);
+  request.descending = stop_early(plan, view, time_column);
   // A sort that stops early counts on having seen the whole of a window.
   request.in_parts = std::ranges::none_of(plan.ops, [](const Op& op) {
     const auto* sort = std::get_if<Sort>(&op);

@@ -9,6 +9,7 @@
 
 #include <utility>
 
+#include "expr/new_types.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -285,6 +286,8 @@ Type type_of(const PgQuery__TypeName& name) {
       {"interval", TypeId::kInterval},
       {"timestamptz", TypeId::kTimestamp},
       {"timestamp", TypeId::kLocalTimestamp},
+      {"time", TypeId::kTimeOfDay},
+      {"bytea", TypeId::kBytes},
   };
   const std::string word = builtin_name(MILLRACE_LIST(name, names));
   refuse_if(name.n_array_bounds > 0, "an array type");
@@ -292,7 +295,7 @@ Type type_of(const PgQuery__TypeName& name) {
   const auto found = kTypes.find(word);
   if (found == kTypes.end()) unsupported(fmt::format("type \"{}\"", word));
   if (name.n_typmods > 0) unsupported(fmt::format("type \"{}\" with a length or precision", word));
-  return {found->second};
+  return expr::available({found->second});
 }
 
 std::string column_name_for(const Node& value) {

@@ -99,12 +99,14 @@ bool is_large(const Plan& plan) {
 partition::TableId colocated_with(const Lookup& lookup) {
   // There is another source if the session's transaction has created or altered the dimension.
   const auto* scan = std::get_if<TableScan>(&lookup.table->source);
-  return scan ? scan->table->colocate_with : 0;
+  // A partition's index has every row, also those that a row policy hides.
+  const auto is_filter = [](const Op& op) { return std::holds_alternative<Filter>(op); };
+  return scan && std::ranges::none_of(lookup.table->ops, is_filter) ? scan->table->colocate_with : 0;
 }
 
 bool reads_dimension_first(const Lookup& lookup) {
-  return !lookup.is_live && std::holds_alternative<TableScan>(lookup.table->source) &&
-         colocated_with(lookup) == 0;
+  const auto* scan = std::get_if<TableScan>(&lookup.table->source);
+  return !lookup.is_live && scan && scan->table->colocate_with == 0;
 }
 
 Expr substitute(const Expr& value, uint32_t parameter, const Expr& replacement) {

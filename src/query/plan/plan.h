@@ -113,7 +113,8 @@ std::multiset<partition::TableId> tables_read(Plan& plan);
 // Whether a plan may give more rows than should be held in memory.
 bool is_large(const Plan& plan);
 
-// The table that a lookup's dimension is colocated with, or zero. Only for the coordinator, as is the next.
+// The table in whose partitions a lookup can find its rows, or zero. Only for the coordinator, as is the
+// next.
 partition::TableId colocated_with(const Lookup& lookup);
 // Whether all of the dimension is read before the input, and goes wherever the lookup runs.
 bool reads_dimension_first(const Lookup& lookup);

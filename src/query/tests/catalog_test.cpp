@@ -185,6 +185,25 @@ TEST_F(CatalogTest, ASubscriptionIsJoinedWithTheRowsOfTheMoment) {
   EXPECT_THAT(followed_after({"DROP TABLE topo"}), ElementsAre("ERROR 42P01"));
 }
 
+TEST_F(CatalogTest, ASubscriptionEndsRatherThanJoinADroppedColumn) {
+  run(0, {"ALTER TABLE topo ADD COLUMN spare int", "CREATE VIEW meters AS SELECT meter FROM topo",
+          "ALTER TABLE topo DROP COLUMN spare"});
+  follow(
+      "SELECT meter, district FROM subscribe('v', emit => 'final') JOIN meters USING (meter) JOIN topo USING "
+      "(meter)");
+  EXPECT_THAT(followed_after({"UPDATE topo SET district = 'south'"}), ElementsAre("1 | south"));
+  EXPECT_THAT(followed_after({"ALTER TABLE topo DROP COLUMN district"}), ElementsAre("ERROR 40001"));
+}
+
+TEST_F(CatalogTest, NorOneOfADimension) {
+  run(0, {"CREATE TABLE d (meter int, since timestamptz, spare int, name text, PRIMARY KEY (meter, since)) "
+          "WITH (valid_from = since)",
+          "INSERT INTO d VALUES (1, '2020-01-01Z', 0, 'one')"});
+  follow("SELECT name FROM subscribe('v', emit => 'final') JOIN AS_OF(d, window_end) USING (meter)");
+  EXPECT_THAT(followed_after({"ALTER TABLE d DROP COLUMN spare"}), ElementsAre("one"));
+  EXPECT_THAT(followed_after({"ALTER TABLE d DROP COLUMN name"}), ElementsAre("ERROR 40001"));
+}
+
 TEST_F(CatalogTest, SoAreItsSubqueriesWhileItsDistinctAndLimitGoOn) {
   follow(
       "WITH m AS MATERIALIZED (TABLE topo) SELECT DISTINCT meter, (SELECT max(district) FROM m) "

@@ -61,6 +61,40 @@ TEST_F(DefinitionTest, AViewAndAColumnThatTakesItsFieldNeverBothCommit) {
   EXPECT_EQ(code_of(third, "COMMIT"), "40001");
 }
 
+TEST_F(DefinitionTest, NothingThatReadsAColumnCommitsBesideItsDrop) {
+  run({"CREATE TABLE r (id int)"});
+  for (const auto& [table, create, drop] : std::vector<std::array<std::string, 3>>{
+           {"t", "CREATE MATERIALIZED VIEW v AS SELECT id, ts, volts FROM t", "DROP VIEW v"},
+           {"t", "CREATE VIEW v AS SELECT volts FROM t", "DROP VIEW v"},
+           {"r", "CREATE VIEW v AS SELECT volts FROM r", "DROP VIEW v"},
+           {"t", "CREATE POLICY p ON t USING (volts > 0)", "DROP POLICY p ON t"},
+           {"r", "CREATE POLICY p ON r USING (volts > 0)", "DROP POLICY p ON r"}}) {
+    const std::string drop_column = fmt::format("ALTER TABLE {} DROP COLUMN volts", table);
+    run({fmt::format("ALTER TABLE {} ADD COLUMN volts int", table), "BEGIN", drop_column});
+    run(other, {create});
+    EXPECT_EQ(code_of("COMMIT"), "40001") << create;
+    run({drop, "BEGIN", create});
+    run(other, {drop_column});
+    EXPECT_EQ(code_of("COMMIT"), "40001") << create;
+  }
+}
+
+TEST_F(DefinitionTest, NorDoesAStarThatHasComeToTakeIt) {
+  const std::string create = "CREATE OR REPLACE VIEW v AS SELECT * FROM t";
+  run({"ALTER TABLE t RESET (open_column)", "ALTER TABLE t DROP COLUMN extra", create, kAddVolts, "BEGIN",
+       "ALTER TABLE t DROP COLUMN volts"});
+  run(other, {create});
+  EXPECT_EQ(code_of("COMMIT"), "40001");
+}
+
+TEST_F(DefinitionTest, RowsThatATransactionAddsOutlastAnothersDrop) {
+  run({"CREATE TABLE r (gone int, kept int)", "BEGIN", "INSERT INTO r VALUES (1, 2)"});
+  run(other, {"ALTER TABLE r DROP COLUMN gone"});
+  run({"COMMIT"});
+  EXPECT_THAT(cluster.sql("TABLE r"), ElementsAre("2"));
+  EXPECT_TRUE(cluster[0].catalog.state()->reference_tables.at("r")->rows.columns[0].is_null(0));
+}
+
 TEST_F(DefinitionTest, ATransactionsOwnColumnDoesNotFailItsView) {
   run({"BEGIN", std::string("CREATE MATERIALIZED VIEW") + kVolts, "ALTER TABLE t ADD COLUMN amps int",
        "INSERT INTO t VALUES (1, now())", "COMMIT"});

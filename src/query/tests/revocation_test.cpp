@@ -52,6 +52,22 @@ TEST_F(RevocationTest, WhoeverReplacesAViewMustGoOnBeingAbleToReadItsTable) {
   for (const char* sql : {"TABLE plain", "TABLE m"}) EXPECT_EQ(code_of(*ann, sql), "42501") << sql;
 }
 
+// Or a partition would vouch for a node that is cut off from the catalog, and still shows the old rows.
+TEST_F(RevocationTest, WhateverCanHideRowsRaisesTheEpochOfTheirTable) {
+  run({"CREATE ROLE north", "CREATE ROLE south USER bob",
+       std::string("CREATE MATERIALIZED VIEW m") + kCounts});
+  const auto epoch = [&] { return cluster[0].catalog.state()->tables.at("t")->epoch; };
+  for (const char* change :
+       {"ALTER MATERIALIZED VIEW m ENABLE ROW LEVEL SECURITY",
+        "CREATE POLICY p ON m USING (pg_has_role('south', 'member'))", "ALTER POLICY p ON m TO north",
+        "GRANT north TO ann", "ALTER USER ann NOBYPASSRLS", "DROP ROLE south", "DROP POLICY p ON m",
+        "DROP POLICY IF EXISTS p ON m"}) {
+    const auto before = epoch();
+    run({change});
+    EXPECT_GT(epoch(), before) << change;
+  }
+}
+
 TEST_F(RevocationTest, ACursorReadsNothingAfterARevoke) {
   run({"GRANT SELECT ON t, pay TO ann"});
   run(*ann, {"DECLARE direct CURSOR WITH HOLD FOR TABLE t", "CREATE VIEW hers AS TABLE t",
@@ -64,6 +80,14 @@ TEST_F(RevocationTest, ACursorReadsNothingAfterARevoke) {
   EXPECT_EQ(code_of(*ann, "FETCH replaced"), "40001");
   EXPECT_EQ(code_of(*ann, "FETCH drafted"), "42P01");
   EXPECT_THAT(cluster.sql(*ann, "FETCH kept"), ElementsAre("1"));
+}
+
+TEST_F(RevocationTest, AQueryThatNamesASubscriptionIsCheckedToo) {
+  run({std::string("CREATE MATERIALIZED VIEW m") + kCounts, "GRANT SELECT ON t TO ann"});
+  const auto query =
+      cluster.world.run(ann->execute(parse_one("WITH s AS (SELECT * FROM subscribe('m') LIMIT 1) TABLE t")));
+  run({"REVOKE SELECT ON t FROM ann", "INSERT INTO t VALUES (now())"});
+  EXPECT_THROW(cluster.world.run(query->next()), Error);
 }
 
 TEST_F(RevocationTest, RowsThatWereReadAheadAreWithheldAfterARevoke) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <future>
+#include <latch>
 
 #include "base/async.h"
 #include "runtime/post_queue.h"
@@ -22,6 +23,20 @@ TEST(RuntimeTest, TimersFireInOrderUnlessDestroyed) {
   });
   runtime.run(sleep(runtime, 20ms));
   EXPECT_EQ(fired.substr(fired.find('a')), "ac");
+}
+
+// Each job ends only once all have begun. The second burst finds the threads asleep.
+TEST(RuntimeTest, ABurstOfJobsGetsAllTheWorkers) {
+  constexpr size_t kThreads = 8;
+  SystemRuntime runtime({.threads = kThreads});
+  for (int burst = 0; burst < 100; ++burst) {
+    std::latch begun(kThreads);
+    const auto run = [&](size_t) {
+      return offload(runtime, Priority::kPane, [&] { begun.arrive_and_wait(); });
+    };
+    runtime.run(for_each_index(runtime, kThreads, kThreads, run));
+    EXPECT_TRUE(begun.try_wait());
+  }
 }
 
 TEST(RuntimeTest, ScansCannotKeepAFlushWaiting) {

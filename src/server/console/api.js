@@ -1,11 +1,15 @@
 // Requests to the node that served the page.
 
-// Thrown when the node answered, with an error. `completed` has the tags of the statements before a failed one.
+import {fetchSignedIn} from './sign-in.js';
+
+// Thrown when the node answered, with an error. `completed` has the tags of the statements before a failed one,
+// and `position` the character at which a syntax error is.
 export class Refusal extends Error {
-  constructor({error, completed = []}) {
+  constructor({error, completed = [], position}) {
     super(error.message);
     this.code = error.code;
     this.completed = completed;
+    this.position = position;
   }
 }
 
@@ -27,7 +31,7 @@ const NOT_MODIFIED = 304;
 async function request(path, options) {
   if (!JSON.rawJSON) throw new Refusal({error: {code: '0A000', message: 'This browser would round numbers. Use a newer one.'}});
   // A relative address would inherit a password from the page's own, which fetch() refuses.
-  const response = await fetch(new URL(path, location.origin + location.pathname), options);
+  const response = await fetchSignedIn(new URL(path, location.origin + location.pathname), options);
   if (!response.ok && response.status !== NOT_MODIFIED) throw new Refusal(await response.json());
   return response;
 }
@@ -79,9 +83,11 @@ export async function select(text) {
 export const quoteName = (name) => `"${name.replaceAll('"', '""')}"`;
 export const quoteText = (text) => `'${text.replaceAll("'", "''")}'`;
 
-// A condition that each word of `search` is part of one of the columns, in either case.
-export function containing(search, columns) {
-  const inAny = (word) => columns.map((column) => `strpos(lower(${quoteName(column)}::text), lower(${quoteText(word)})) > 0`).join(' OR ');
+// A condition that each word of `search` is part of one of the columns, in either case, or of the expressions
+// that `more` gives for the word.
+export function containing(search, columns, more = () => []) {
+  const inAny = (word) => [...columns.map(quoteName), ...more(word)]
+    .map((value) => `strpos(lower((${value})::text), lower(${quoteText(word)})) > 0`).join(' OR ');
   return (search.match(/\S+/g) ?? []).map((word) => `(${inAny(word)})`).join(' AND ') || 'true';
 }
 

@@ -31,13 +31,20 @@ export function chooseAside(name, whyNone) {
   if (whyNone) note($('#reasons'), whyNone);
 }
 
+const SHOWN_CAUSE = `CASE WHEN aside_cause IS NULL THEN CASE aside_reason ${
+  Object.entries(CAUSES).map(([reason, cause]) => `WHEN ${quoteText(reason)} THEN ${quoteText(cause)}`).join(' ')} END END`;
+const shownTime = ({name}) => `replace(replace(${quoteName(name)}::text, ' ', 'T'), '+00', 'Z')`;
+
 async function filterOf(relation) {
   const [reason, feed, search] = ['reason', 'feed', 'search'].map((name) => $(`#aside-${name}`).value);
   const columns = search ? (await sql(`SELECT * FROM ${relation} LIMIT 0`, AbortSignal.timeout(12000))).columns : [];
+  const times = columns.filter(({type}) => type.startsWith('timestamp')).map(shownTime);
+  // A plain number would be found in the time of nearly any row.
+  const asShown = (word) => [SHOWN_CAUSE, ...(/\d[-:]\d/.test(word) ? times : [])];
   return [
     reason && `aside_reason = ${quoteText(reason)}`,
-    feed && `aside_feed = ${quoteText(feed)}`,
-    search && containing(search, columns.map(({name}) => name).filter((name) => name !== 'aside_at')),
+    feed && containing(feed, ['aside_feed']),
+    search && containing(search, columns.map(({name}) => name).filter((name) => name !== 'aside_at'), asShown),
   ].filter(Boolean).join(' AND ');
 }
 

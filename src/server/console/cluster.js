@@ -1,7 +1,7 @@
 // The panels about one table and the nodes that hold it.
 
 import {quoteText, select} from './api.js';
-import {$, badge, bytes, clear, color, compact, count, duration, element, note, show, table, time} from './dom.js';
+import {$, badge, bytes, clear, color, compact, count, duration, element, note, onNewColors, show, table, time} from './dom.js';
 
 const SAMPLES_KEPT = 120;
 const FEEDS_LISTED = 200;
@@ -12,13 +12,19 @@ class Tile {
     this.describe = describe;
     this.chart = new Chart($(`#${id} canvas`), {
       type: 'line',
-      data: {datasets: [{data: [], fill: true, borderWidth: 1.5, pointRadius: 0,
-        borderColor: color('final'), backgroundColor: `${color('final')}22`}]},
+      data: {datasets: [{data: [], fill: true, borderWidth: 1.5, pointRadius: 0}]},
       options: {
         animation: false, maintainAspectRatio: false, events: [], plugins: {legend: false},
         scales: {x: {display: false, type: 'linear', bounds: 'data'}, y: {display: false, beginAtZero: true}},
       },
     });
+    this.takeColors();
+    onNewColors(() => this.takeColors());
+  }
+
+  takeColors() {
+    Object.assign(this.chart.data.datasets[0], {borderColor: color('final'), backgroundColor: `${color('final')}22`});
+    this.chart.update();
   }
 
   // `value` is null if there is none, and undefined if it cannot be known.
@@ -72,7 +78,7 @@ export function showFigures(status) {
   samples = leaderless ? [] : [...samples.slice(-3), {now, records}];
   const [first] = samples;
   const rate = now > first?.now ? Math.max(0, 1000 * (records - first.records) / (now - first.now)) : null;
-  const ifLed = (value) => (leaderless ? undefined : value);
+  const ifLed = (value) => (leaderless || status.records === null ? undefined : value); // Null under a row policy.
   tiles.rate.add(ifLed(rate));
   tiles.records.add(ifLed(records));
   tiles.backlog.add(ifLed(Number(status.merge_backlog_bytes)));

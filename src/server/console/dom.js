@@ -12,6 +12,7 @@ export function element(tag, properties, ...children) {
 
 export const badge = (kind, text = kind) => element('span', {className: `badge ${kind}`}, text);
 export const color = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`);
+export const onNewColors = (listener) => matchMedia('(prefers-color-scheme: dark)').addEventListener('change', listener);
 export const isNumeric = (type) => /^(smallint|integer|bigint|numeric|real|double)/.test(type ?? '');
 export const textOf = (value) => (typeof value === 'object' && value !== null ? JSON.stringify(value) : String(value));
 
@@ -126,9 +127,10 @@ export const bytes = (number) => scaled(number, ['B', 'KiB', 'MiB', 'GiB', 'TiB'
 export const duration = (seconds) => scaled(seconds, [[1, 's'], [60, 'min'], [3600, 'h'], [86400, 'days']]);
 
 // In UTC, with the date unless that is today's.
-export function time(timestamp) {
+export function time(timestamp, {withDate, withFraction} = {}) {
   if (!timestamp) return '–';
   const [date, rest] = timestamp.split('T');
   if (!rest) return timestamp; // An infinity.
-  return (new Date().toISOString().startsWith(date) ? '' : `${date} `) + rest.slice(0, 8);
+  const fraction = withFraction ? (rest.match(/\.\d+/)?.[0] ?? '.').padEnd(4, '0') : '';
+  return (!withDate && new Date().toISOString().startsWith(date) ? '' : `${date} `) + rest.slice(0, 8) + fraction;
 }

@@ -7,11 +7,22 @@ import {$, count, element, note, table} from './dom.js';
 const ROWS_SHOWN = 1000;
 const CELLS_SHOWN = 30000; // More would freeze the page.
 const DOWNLOAD_MILLIS = 60000; // For the browser to begin saving a file.
+const BOUNCE_MILLIS = 500;
 const WHAT_STAYS = 'Records that had been written stay in their tables, and so does what was committed. Other changes are undone.';
 
 let running = null;
+let last = {}; // What was run, and when, unless the text has been edited since.
 
 const say = (text, kind) => note($('#outcome'), text, kind);
+
+// Puts the caret at a syntax error, and says where that is. The statements began at `offset` in the editor.
+function pointAt(position, text, offset) {
+  const at = offset + [...text].slice(0, position - 1).join('').length;
+  const lines = $('#sql').value.slice(0, at).split('\n');
+  $('#sql').focus();
+  $('#sql').setSelectionRange(at, at);
+  return ` (line ${lines.length}, column ${[...lines.at(-1)].length + 1})`;
+}
 
 function explain(error, text) {
   if (running.signal.aborted) return `Cancelled. ${WHAT_STAYS}`;
@@ -42,6 +53,8 @@ async function run(action) {
   if (running) return;
   const {value, selectionStart, selectionEnd} = $('#sql');
   const text = value.slice(selectionStart, selectionEnd) || value;
+  if (text === last.text && action === last.action && performance.now() - last.began < BOUNCE_MILLIS) return;
+  last = {text, action, began: performance.now()};
   running = new AbortController();
   $('#stop').hidden = false;
   $('#answer').replaceChildren();
@@ -51,7 +64,8 @@ async function run(action) {
     const {done, warnings} = await action(text, running.signal);
     say([`${done} in ${count(performance.now() - began)} ms`, ...warnings.map(({message}) => message)].join(' · '));
   } catch (error) {
-    say(explain(error, text), 'bad');
+    const offset = text === value ? 0 : selectionStart;
+    say(error.position ? error.message + pointAt(error.position, text, offset) : explain(error, text), 'bad');
   }
   running = null;
   $('#stop').hidden = true;
@@ -69,6 +83,7 @@ for (const [button, action] of [[$('#run'), showRows], [$('#download'), download
     if (event.key === 'Enter' && event.repeat) event.preventDefault();
   };
 }
+$('#sql').addEventListener('input', () => { last = {}; });
 $('#stop').onclick = () => running.abort();
 $('#sql').onkeydown = (event) => {
   if (event.key === 'Enter' && (event.ctrlKey || event.metaKey) && !event.repeat) run(showRows);

@@ -1,6 +1,7 @@
 // Follows one view, and keeps its recent windows.
 
 import {Refusal, sleep, subscribe} from './api.js';
+import {$} from './dom.js';
 import {Window, isOpen} from './window.js';
 
 export const CLOSED_KEPT = 30;
@@ -9,6 +10,7 @@ const TURNS = ['subscription 1', 'subscription 2', 'subscription 3'];
 const TURN_MILLIS = 1000;
 const EARLIEST = Date.parse('0001-01-01');
 
+const isUnseen = () => document.hidden || $('main').hidden;
 const endOf = (window) => Date.parse(window.end);
 const iso = (millis) => new Date(millis).toISOString();
 
@@ -68,11 +70,14 @@ export class Follower {
   async #run() {
     const {signal} = this.#stopped;
     while (!signal.aborted) {
+      const began = performance.now();
       try {
-        await (document.hidden ? sleep(300) : inTurn(signal, () => (this.#changed ? this.#readAgain() : this.#listen())));
+        await (isUnseen() ? sleep(300) : inTurn(signal, () => (this.#changed ? this.#readAgain() : this.#listen())));
       } catch (error) {
         if (signal.aborted) return;
-        if (error instanceof Refusal && !error.code.startsWith('57')) this.#forget();
+        if (error instanceof Refusal && !/^(57|28)/.test(error.code)) this.#forget();
+        // A subscription ends with the token that began it, and goes on with the next.
+        if (error.code === '28P01' && performance.now() - began > TURN_MILLIS) continue;
         this.#listener.failed(error);
         await sleep(2000);
       }
@@ -101,7 +106,7 @@ export class Follower {
       if (message.type === 'progress') this.#progress(message, hasHadTurn);
       if (message.type !== 'progress' && message.cursor) this.#cursor = message.cursor;
       this.#listener.changed();
-      if (message.type === 'progress' && (document.hidden || (hasHadTurn && (this.#changed || await othersWait())))) return;
+      if (message.type === 'progress' && (isUnseen() || (hasHadTurn && (this.#changed || await othersWait())))) return;
     }
   }
 

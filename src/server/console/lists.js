@@ -1,6 +1,6 @@
 // The pages that list views, tables, publications and backups. The node searches and sorts, and sends only what is shown.
 
-import {recall, remember} from './address.js';
+import {go, onMove, recall} from './address.js';
 import {containing, select} from './api.js';
 import {$, badge, bindField, bytes, clear, count, duration, element, note, release, show, table, time} from './dom.js';
 
@@ -60,8 +60,8 @@ const LISTS = {
     columns: [
       text('table', (row) => link('table', row.table_name)),
       text('kind', kindOf),
-      figure('records (estimate)', (row) => count(row.records)),
-      figure('size', (row) => bytes(row.bytes)),
+      figure('records (estimate)', (row) => (row.records === null ? '–' : count(row.records))),
+      figure('size', (row) => (row.bytes === null ? '–' : bytes(row.bytes))),
       text('watermark', (row) => time(row.valid_from ? null : row.watermark)),
       text('retention', (row) => row.retention ?? 'forever'),
       text('erasures', erasuresOf),
@@ -74,7 +74,7 @@ const LISTS = {
     none: 'There is no publication, or you are not an administrator.',
     columns: [
       text('publication', (row) => row.publication),
-      text('view', (row) => link('view', row.view_name)),
+      text('of', (row) => link(row.connector === 'parquet' ? 'table' : 'view', row.view_name)),
       text('to', (row) => [row.connector, row.destination, row.topic].filter(Boolean).join(' ')),
       text('state', stateBadge),
       text('sent through', (row) => time(row.sent_through)),
@@ -100,7 +100,9 @@ const LISTS = {
   },
 };
 
-let page = Object.hasOwn(LISTS, recall('page')) ? recall('page') : '';
+const linkedPage = () => (Object.hasOwn(LISTS, recall('page')) ? recall('page') : '');
+
+let page = linkedPage();
 let listed = PAGE_ROWS;
 let asked = 0; // Counts what the user has asked for, so that an answer to something earlier is dropped.
 
@@ -131,15 +133,19 @@ function showPage() {
   for (const part of ['#list', '#listed']) clear($(part));
 }
 
-for (const tab of $('nav').children) {
-  tab.onclick = () => {
-    [page, $('#find').value] = [tab.value, ''];
-    remember('page', page);
-    remember('find', '');
-    showPage();
-    askAgain();
-  };
-}
+onMove(() => {
+  [page, $('#find').value] = [linkedPage(), recall('find') ?? ''];
+  showPage();
+  askAgain();
+});
+for (const tab of $('nav').children) tab.onclick = () => go({page: tab.value, table: recall('table'), view: recall('view')});
+// With a key held, the browser opens the link elsewhere.
+$('#list').onclick = (event) => {
+  const hash = event.target.closest('a')?.hash;
+  if (!hash || event.ctrlKey || event.metaKey || event.shiftKey) return;
+  event.preventDefault();
+  go(Object.fromEntries(new URLSearchParams(hash.slice(1))));
+};
 for (const field of ['#find', '#order']) bindField($(field), () => askAgain());
 $('#longer').onclick = () => askAgain(listed + PAGE_ROWS);
 showPage();

@@ -1,6 +1,6 @@
 // Keeps the page current. Each panel polls by itself, so one that waits for a partition holds up no other.
 
-import {recall, remember} from './address.js';
+import {onMove, recall, remember} from './address.js';
 import {Refusal, get, select, sleep} from './api.js';
 import {chooseAside, showAside} from './aside.js';
 import {findSuspended, showFeeds, showFigures, showNoFigures, showNodes, showTable} from './cluster.js';
@@ -104,6 +104,11 @@ async function refreshTables() {
 }
 
 for (const choice of [$('#table'), $('#view')]) choice.addEventListener('change', () => showChoice(true));
+onMove(() => {
+  if (recall('table') === shown.table && recall('view') === (shown.view?.name ?? null)) return;
+  [linked, shown] = [{table: recall('table'), view: recall('view')}, {}];
+  if (tables && views) showChoice();
+});
 
 await refreshTables().catch(showTrouble);
 poll(1000, refreshTables, showTrouble);

@@ -2,7 +2,7 @@
 
 import {recall, remember} from './address.js';
 import {Refusal} from './api.js';
-import {$, badge, clear, color, compact, count, element, note, precise, release, setChoices, show, table, time} from './dom.js';
+import {$, badge, clear, color, compact, count, element, note, onNewColors, precise, release, setChoices, show, table, time} from './dom.js';
 import {CLOSED_KEPT, Follower} from './follower.js';
 import {faultOf, matcher, searchFor} from './search.js';
 import {ROWS_SHOWN, greatest, isOpen, keysOf, measuresOf} from './window.js';
@@ -49,8 +49,6 @@ function choose(window) {
   redraw();
 }
 
-Chart.defaults.color = color('quiet');
-Chart.defaults.borderColor = color('line');
 const chart = new Chart($('#chart canvas'), {
   type: 'bar',
   data: {datasets: [{data: [], borderWidth: 1.5, minBarLength: 3, categoryPercentage: 0.95, maxBarThickness: 60}]},
@@ -67,12 +65,29 @@ const chart = new Chart($('#chart canvas'), {
   },
 });
 
+function takeColors() {
+  for (const {ticks, grid} of Object.values(chart.options.scales)) {
+    ticks.color = color('quiet');
+    grid.color = grid.borderColor = color('line');
+  }
+  redraw();
+}
+
+// Exact enough to tell the view's windows apart.
+const edge = (timestamp, withDate = view.slide_seconds >= 86400) =>
+  time(timestamp, {withDate, withFraction: !Number.isInteger(Number(view.slide_seconds))});
+
+function period(start, end) {
+  const crossesDays = start.split('T')[0] !== end.split('T')[0];
+  return `${edge(start, crossesDays)} to ${edge(end, crossesDays)} UTC`;
+}
+
 const slidesBetween = (earlier, later) => Math.round((Date.parse(later) - Date.parse(earlier)) / (view.slide_seconds * 1000));
 
 // Each window without rows gets a slot too, but for a long run of them.
 function emptySlots(after, missing) {
   const labels = missing > GAP_DRAWN ? ['', GAP, ''] : Array.from({length: missing},
-    (_, n) => time(new Date(Date.parse(after) + (n + 1) * view.slide_seconds * 1000).toISOString()));
+    (_, n) => edge(new Date(Date.parse(after) + (n + 1) * view.slide_seconds * 1000).toISOString()));
   return labels.map((label) => ({label}));
 }
 
@@ -82,7 +97,7 @@ function slotsFor(windows) {
     const last = drawn[index - 1]?.end;
     const followsHidden = hidden.has(windows[windows.indexOf(window) - 1]);
     const gap = last ? emptySlots(last, followsHidden ? Infinity : slidesBetween(last, window.end) - 1) : [];
-    return [...gap, {label: time(window.end), window}];
+    return [...gap, {label: edge(window.end), window}];
   });
 }
 
@@ -95,7 +110,7 @@ function quietSince() {
 // So that the last bar does not pass for the newest result.
 function trailingSlots() {
   const since = quietSince();
-  return since ? [...emptySlots(since, slidesBetween(since, follower.through) - 1), {label: time(follower.through)}] : [];
+  return since ? [...emptySlots(since, slidesBetween(since, follower.through) - 1), {label: edge(follower.through)}] : [];
 }
 
 function height(window) {
@@ -116,16 +131,16 @@ function describe(window, shown) {
     !total && faultOf($('#search').value, view.columns),
   ];
   return element('p', {id: 'window'}, window.error && window.isOpen ? badge('failed', 'failed so far') : badge(statusOf(window)), ' ',
-    element('b', {}, `${time(window.start)} to ${time(window.end)} UTC`),
+    element('b', {}, period(window.start, window.end)),
     element('span', {className: 'note'}, ` · ${facts.filter(Boolean).join(' · ')}`));
 }
 
 function describeNoWindow() {
   if (!view) return [whyNoView];
-  if (chosenEnd) return [`The chosen window, to ${time(chosenEnd)} UTC, is no longer on the chart.`];
+  if (chosenEnd) return [`The chosen window, to ${edge(chosenEnd)} UTC, is no longer on the chart.`];
   if (!follower.isCurrent) return ['Reading the view’s windows…'];
   if (!quietSince()) return [follower.from ? `No window has rows since ${time(follower.from)} UTC.` : 'No window has rows yet.'];
-  return [badge('final'), ' ', element('b', {}, `No rows from ${time(quietSince())} to ${time(follower.through)} UTC`),
+  return [badge('final'), ' ', element('b', {}, `No rows from ${period(quietSince(), follower.through)}`),
     element('span', {className: 'note'}, ' · click a bar for earlier ones')];
 }
 
@@ -225,7 +240,8 @@ function searchForRow({target}) {
   search();
 }
 
-redraw();
+takeColors();
+onNewColors(takeColors);
 setChoices($('#combine'), Object.keys(COMBINERS));
 for (const select of [$('#measure'), $('#combine')]) select.addEventListener('change', redraw);
 let typing;

@@ -1,10 +1,12 @@
 #include "server/http/call.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <simdjson.h>
 
 #include "audit/log.h"
 #include "catalog/model/names.h"
+#include "catalog/model/row_security.h"
 #include "format/print.h"
 #include "server/access.h"
 #include "server/input_charge.h"
@@ -20,8 +22,10 @@ void Call::audit_failure(std::string_view action, const Error& error) const {
 }
 
 void Call::require(Right right, uint32_t relation, std::string_view name) const {
-  login.check(*services.catalog.state(), services.runtime.wall_time());
-  if (!services.catalog.state()->allows(login.user, right, relation)) throw catalog::permission_denied(name);
+  const auto state = services.catalog.state();
+  login.check(*state, services.runtime.wall_time());
+  if (!state->allows(login.user, right, relation))
+    throw catalog::denial(*state, login.user, right, relation, name);
 }
 
 Task<std::shared_ptr<const catalog::State>> Call::catalog_for(Right right, std::string relation) const {
@@ -51,6 +55,15 @@ Response response_for(const Error& error) {
   if (error.is(sqlstate::kUndefinedTable)) return {.status = 404};
   if (error.code().starts_with("XX") || error.is(sqlstate::kIo)) return {.status = 500};
   return {.status = 400};
+}
+
+// A browser that is challenged for a password asks its user for one.
+Response response_for(const Error& error, const Request& request) {
+  Response response = response_for(error);
+  if (response.status == 401 &&
+      absl::StartsWithIgnoreCase(std::string(request.header("authorization")), "bearer "))
+    response.headers = "WWW-Authenticate: Bearer realm=\"Millrace\", error=\"invalid_token\"\r\n";
+  return response;
 }
 
 Task<> respond_with(Connection& connection, Error error, Response response) {

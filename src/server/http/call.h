@@ -41,6 +41,8 @@ Task<bool> get_console(const Call& call);
 std::string to_json(const Error& error);
 // The status and the headers that go with an error.
 Response response_for(const Error& error);
+// The same for a request whose login may have been refused, or have ended.
+Response response_for(const Error& error, const Request& request);
 Task<> respond_with(Connection& connection, Error error, Response response);
 
 }  // namespace millrace::server::http

@@ -49,6 +49,9 @@ constexpr unsigned char kAside[] = {
 constexpr unsigned char kLists[] = {
 #embed "../console/lists.js"
 };
+constexpr unsigned char kSignIn[] = {
+#embed "../console/sign-in.js"
+};
 constexpr unsigned char kChart[] = {
 #embed "chart.min.js"
 };
@@ -68,6 +71,7 @@ const std::map<std::string_view, std::span<const unsigned char>> kFiles = {
     {"/console/window.js", kWindow},
     {"/console/aside.js", kAside},
     {"/console/lists.js", kLists},
+    {"/console/sign-in.js", kSignIn},
     {"/console/chart.js", kChart},
 };
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "catalog/model/row_security.h"
 #include "query/deadline.h"
 #include "server/http/call.h"
 
@@ -77,7 +78,8 @@ std::string label(std::string_view name, const std::string& text) {
                      absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
 }
 
-void add_table(const Services& services, const partition::TableDef& table, Exposition& metrics) {
+void add_table(const Services& services, const partition::TableDef& table, bool counts_records,
+               Exposition& metrics) {
   const std::string named = label("table", table.name);
   for (const partition::Slowdown& slowdown : services.slowdowns(table.id)) {
     metrics.add(fmt::format(R"(millrace_feed_waiting_seconds{{{},{},cause="{}"}})", named,
@@ -86,7 +88,7 @@ void add_table(const Services& services, const partition::TableDef& table, Expos
   }
   if (table.rollup) return;
   const partition::TableFigures figures = services.figures(table);
-  for (size_t outcome = 0; outcome < figures.records.size(); ++outcome) {
+  for (size_t outcome = 0; counts_records && outcome < figures.records.size(); ++outcome) {
     metrics.add(fmt::format(R"(millrace_table_records_total{{{},outcome="{}"}})", named,
                             name_of(static_cast<partition::Outcome>(outcome))),
                 figures.records[outcome]);
@@ -123,7 +125,7 @@ Task<> add_tables(const Call& call, Exposition& metrics) {
   call.login.check(*state, call.services.runtime.wall_time());
   for (const auto& [name, table] : state->tables) {
     if (std::ranges::binary_search(readable, table->id) && may_read(table->id))
-      add_table(call.services, *table, metrics);
+      add_table(call.services, *table, !catalog::is_restricted(*state, call.login.user, table->id), metrics);
   }
 }
 
@@ -134,8 +136,25 @@ void add_trouble(Runtime& runtime, Exposition& metrics) {
     metrics.add(fmt::format("millrace_{}", name), values[name]);
 }
 
-void add_node(Runtime& runtime, Exposition& metrics) {
+bool is_restricted_anywhere(const catalog::State& state, const std::string& user) {
+  return std::ranges::any_of(std::views::keys(state.row_security), [&](uint32_t relation) {
+    return catalog::is_restricted(state, user, relation);
+  });
+}
+
+// On a quiet node, such a counter would tell how many hidden rows there are, or how many the user's own query
+// has read. Records that were refused are no rows, and alerts need their counts.
+bool counts_rows(std::string_view name) {
+  const auto is_in_name = [&](std::string_view word) { return name.contains(word); };
+  constexpr std::array kOfRows{"rows_", "records_", "_scanned_", "_spared_"};
+  constexpr std::array kRefusals{R"("late")", R"("future")", R"("expired")", R"("conflict")", R"("invalid")"};
+  return is_in_name("_total") && std::ranges::any_of(kOfRows, is_in_name) &&
+         std::ranges::none_of(kRefusals, is_in_name);
+}
+
+void add_node(Runtime& runtime, bool hides_rows, Exposition& metrics) {
   std::map<std::string, int64_t> values = runtime.metrics().read();
+  if (hides_rows) std::erase_if(values, [](const auto& named) { return counts_rows(named.first); });
   for (const auto& [name, value] : values) metrics.add("millrace_" + name, value);
   metrics.add("millrace_memory_used_bytes", runtime.memory().used_bytes());
   metrics.add("millrace_memory_limit_bytes", runtime.memory().limit_bytes());
@@ -153,7 +172,7 @@ Task<> get_metrics(const Call& call) {
       co_await services.catalog.confirm_login(call.login.user)) {
     call.login.check(*services.catalog.state(), services.runtime.wall_time());
     co_await add_tables(call, metrics);
-    add_node(services.runtime, metrics);
+    add_node(services.runtime, is_restricted_anywhere(*services.catalog.state(), call.login.user), metrics);
   } else {
     add_trouble(services.runtime, metrics);
   }

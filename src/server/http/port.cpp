@@ -6,7 +6,9 @@
 #include <arpa/inet.h>
 
 #include "audit/log.h"
+#include "server/http/sign_in.h"
 #include "server/http/tokens.h"
+#include "server/oidc/provider.h"
 #include "server/running.h"
 
 namespace millrace::server::http {
@@ -45,7 +47,8 @@ void refuse_other_sites(const Request& request, bool logs_in) {
 std::optional<std::string> credentials_for(std::string_view scheme, std::string_view authorization) {
   if (!absl::StartsWithIgnoreCase(std::string(authorization), fmt::format("{} ", scheme)))
     return std::nullopt;
-  return std::string(authorization.substr(scheme.size() + 1));
+  const size_t begin = authorization.find_first_not_of(' ', scheme.size());
+  return std::string(authorization.substr(std::min(begin, authorization.size())));
 }
 
 std::optional<Credentials> basic_credentials(std::string_view authorization) {
@@ -55,9 +58,15 @@ std::optional<Credentials> basic_credentials(std::string_view authorization) {
   return Credentials{pair.substr(0, pair.find(':')), pair.substr(pair.find(':') + 1)};
 }
 
-std::string claimed_user(std::string_view authorization) {
-  if (const auto token = credentials_for("bearer", authorization))
-    return claimed_by(*token).value_or(catalog::Login()).user;
+bool is_of_provider(const Services& services, std::string_view token) {
+  return services.provider != nullptr && oidc::looks_like_jwt(token);
+}
+
+std::string claimed_user(const Services& services, std::string_view authorization) {
+  if (const auto token = credentials_for("bearer", authorization)) {
+    return is_of_provider(services, *token) ? services.provider->claimed_user(*token)
+                                            : claimed_by(*token).value_or(catalog::Login()).user;
+  }
   return basic_credentials(authorization).value_or(Credentials()).user;
 }
 
@@ -86,6 +95,11 @@ Task<> get_other(const Call& call) {
                         {.status = 404});
 }
 
+// What the console needs before its user has signed in. None of it tells of the cluster's data.
+bool precedes_sign_in(const Request& request) {
+  return request.path == "/" || request.path.starts_with("/console/") || request.path == "/v1/sign-in";
+}
+
 Task<> auditing_refusal(std::string_view action, const Call& call, Task<> route) {
   try {
     co_await route;
@@ -109,6 +123,8 @@ Task<> route(const Call& call) {
                : only("POST", call, auditing_refusal("CREATE TOKEN", call, post_token(call)));
   if (constexpr std::string_view kTokens = "/v1/tokens/"; path.starts_with(kTokens))
     return only("DELETE", call, delete_token(call, path.substr(kTokens.size())));
+  if (path == "/v1/sign-in")
+    return call.request.method == "GET" ? get_sign_in(call) : only("POST", call, post_sign_in(call));
   if (path == "/metrics") return only("GET", call, get_metrics(call));
   return get_other(call);
 }
@@ -134,9 +150,10 @@ Task<> Port::serve_request(Connection& connection) {
   const Request request = co_await connection.read_request();
   const std::optional<Error> error = co_await failure_of(answer(connection, request));
   if (!error) co_return;
-  if (connection.has_responded() || !asks_for_events(request) || response_for(*error).status != 503)
-    throw Error(*error);
-  co_await ask_to_subscribe_again(connection, *error);
+  if (connection.has_responded()) throw Error(*error);
+  const Response response = response_for(*error, request);
+  co_await (asks_for_events(request) && response.status == 503 ? ask_to_subscribe_again(connection, *error)
+                                                               : respond_with(connection, *error, response));
 }
 
 Task<> Port::answer(Connection& connection, const Request& request) {
@@ -152,6 +169,10 @@ Task<> Port::answer(Connection& connection, const Request& request) {
   }
 
   Call call{services_, connection, request, {std::string(kAnonymous)}};
+  if (precedes_sign_in(request) && has_single_sign_on(services_)) {
+    needs_login(*services_.catalog.state(), channel);  // Others need TLS even for this.
+    co_return co_await route(call);
+  }
   // Metrics must tell of a node that can confirm nothing. They confirm the login before they tell more.
   co_await log_in(call, request.path != "/metrics");
   co_await route(call);
@@ -167,7 +188,7 @@ Task<> Port::log_in(Call& call, bool must_confirm) {
       call.login = co_await authenticate(authorization, must_confirm);
   } catch (const Error& error) {
     audit::Actor claimed = call.actor();
-    claimed.user = claimed_user(authorization);
+    claimed.user = claimed_user(services_, authorization);
     if (services_.audit) services_.audit->note_failed_login(std::move(claimed), error);
     throw;
   }
@@ -183,6 +204,7 @@ Task<catalog::Login> Port::authenticate(std::string authorization, bool must_con
     throw Error(sqlstate::kWrongPassword, "this cluster has users: send a password or a token");
   std::optional<catalog::Login> login;
   if (const auto token = credentials_for("bearer", authorization)) {
+    if (is_of_provider(services_, *token)) co_return co_await sign_on(services_, *token, must_confirm);
     login = claimed_by(*token);
     auto user = login ? co_await find_confirmed(login->user) : nullptr;
     // Another node may have issued it a moment ago.

@@ -3,12 +3,14 @@
 #include <absl/strings/ascii.h>
 
 #include "catalog/model/names.h"
+#include "column/dropped.h"
 #include "feed/fields.h"
 #include "format/parquet/format.h"
 #include "format/parse.h"
 #include "format/print.h"
 #include "format/readers/local_times.h"
 #include "format/scan.h"
+#include "query/parse/errors.h"
 #include "query/service.h"
 #include "query/wide_writes.h"
 #include "server/http/body_writer.h"
@@ -190,7 +192,7 @@ class RecordsCall {
     std::optional<Error> error = co_await failure_of(finish(progress));
     if (error) call_.audit_failure("INSERT", *error);
 
-    Response response = error ? response_for(*error) : Response{};
+    Response response = error ? response_for(*error, call_.request) : Response{};
     const feed::Tally& tally = upload_.tally();
     all_unacknowledged_ = unsaved_.widen();
     if (!error && all_unacknowledged_) {
@@ -244,6 +246,12 @@ class RecordsCall {
 
   // A refusal that rests on the catalog stands only if the catalog confirms it.
   Task<Error> confirmed(Error error) const {
+    // The column that lacks a value may have been dropped. Usually it has not, so that needs no majority.
+    if (error.is(query::code::kNotNullViolation) && co_await call_.services.catalog.sync()) {
+      const partition::TablePtr now = catalog::find(call_.services.catalog.state()->tables, table_->id);
+      if (now && count_dropped(now->schema) > count_dropped(table_->schema))
+        co_return feed::columns_changed(*now);
+    }
     const bool may_lack_zone = error.is(format::kInvalidDatetime) && !table_->options.zone;
     if (!error.is(feed::kUnknownField) && !error.is(sqlstate::kUndefinedTable) && !may_lack_zone)
       co_return error;
@@ -268,7 +276,7 @@ class RecordsCall {
 
   // A 503 tells the sender to repeat only the rows that it lists, and unread rows cannot be listed.
   Task<> refuse_rest(Error error) {
-    Response response = response_for(error);
+    Response response = response_for(error, call_.request);
     if (response.status != 503) return reply(std::move(response), std::move(error));
     response.status = 429;
     return respond_with(call_.connection, std::move(error), std::move(response));

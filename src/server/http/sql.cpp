@@ -9,6 +9,7 @@
 #include "format/scan.h"
 #include "format/writer.h"
 #include "query/parse/errors.h"
+#include "query/parse/syntax_error.h"
 #include "query/session.h"
 #include "server/encode_rows.h"
 #include "server/given_up.h"
@@ -86,14 +87,20 @@ class SqlCall {
  private:
   Task<> respond() {
     std::optional<Error> error = co_await failure_of(answer());
-    if (!error) co_return co_await body_.finish();
+    if (!error) {
+      session_.note_success();
+      co_return co_await body_.finish();
+    }
     co_await session_.await_edits();
     const Error cause = *std::exchange(error, session_.as_told(*error, /*can_roll_back=*/false));
     session_.audit_failure(cause, *error);
-    const std::string members = fmt::format(R"("error":{},"completed":[{}])", to_json(*error), completed_);
+    const std::string members =
+        position_ ? fmt::format(R"("error":{},"position":{})", to_json(*error), *position_)
+                  : fmt::format(R"("error":{},"completed":[{}])", to_json(*error), completed_);
     if (!call_.connection.has_responded()) {
-      if (completed_.empty()) throw Error(*error);
-      co_return co_await call_.connection.respond(response_for(*error), fmt::format("{{{}}}\n", members));
+      if (completed_.empty() && !position_) throw Error(*error);
+      co_return co_await call_.connection.respond(response_for(*error, call_.request),
+                                                  fmt::format("{{{}}}\n", members));
     }
     // The status is out. The stream is left unfinished, so that no client takes a part for the whole.
     if (body_.response().content_type == format::parquet::kMediaType) co_return;
@@ -107,13 +114,21 @@ class SqlCall {
     std::string sql = co_await read_sql(call_.connection, charge_);
     std::unique_ptr<Execution> execution =
         co_await watched(try_plain_insert(call_.services.runtime, session_, sql));
-    if (!execution)
-      execution = co_await start_last(co_await parse_sql(call_.services.runtime, std::move(sql), charge_));
+    if (!execution) execution = co_await start_last(co_await parse(std::move(sql)));
     const Execution::Kind kind = execution->kind();
     const bool is_parquet = (wants_parquet && kind != Execution::Kind::kCommand) ||
                             (kind == Execution::Kind::kCopyOut &&
                              execution->copy_options().format == query::CopyOptions::Format::kParquet);
     co_await (is_parquet ? write_parquet(*execution) : write_result(*execution));
+  }
+
+  Task<std::vector<query::Statement>> parse(std::string sql) {
+    try {
+      co_return co_await parse_sql(call_.services.runtime, std::move(sql), charge_);
+    } catch (const query::SyntaxError& error) {
+      position_ = error.position;
+      throw;
+    }
   }
 
   // Gives up on `task` if the client does, or it is cancelled before it commits.
@@ -236,7 +251,8 @@ class SqlCall {
   Signal terminated_{call_.services.runtime};
   uint64_t rows_max_ = rows_max_of(call_.request);
   bool has_more_ = false;
-  std::string completed_;  // The tags of the statements that have ended, as JSON strings.
+  std::optional<size_t> position_;  // Of a syntax error.
+  std::string completed_;           // The tags of the statements that have ended, as JSON strings.
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 // GET /v1/subscribe
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -8,11 +10,13 @@
 
 #include "catalog/model/names.h"
 #include "format/parse.h"
+#include "query/bind/view_advice.h"
 #include "query/service.h"
 #include "server/http/call.h"
 #include "server/running.h"
 #include "window/definition/cursor.h"
 #include "window/service.h"
+#include "window/subscribe/empty_finals.h"
 
 namespace millrace::server::http {
 namespace {
@@ -22,6 +26,18 @@ constexpr Duration kIdPeriod = 10s;
 
 std::string error_line(const Error& error) {
   return fmt::format("{{\"type\":\"error\",\"error\":{}}}\n", to_json(error));
+}
+
+bool accepts_gzip(const Request& request) {
+  std::string accepted = absl::AsciiStrToLower(std::string(request.header("accept-encoding")));
+  std::erase_if(accepted, absl::ascii_isspace);
+  for (const std::string& one : std::vector<std::string>(absl::StrSplit(accepted, ','))) {
+    const std::pair<std::string, std::string> coding = absl::StrSplit(one, ";q=");
+    double weight = 1;
+    if (coding.first == "gzip")
+      return (coding.second.empty() || absl::SimpleAtod(coding.second, &weight)) && weight > 0;
+  }
+  return false;
 }
 
 // The last one given for each.
@@ -39,6 +55,7 @@ Task<window::SubscribeRequest> subscription_of(const Call& call) {
       .after = request.parameter_list("after"),
       .json = true,
       .is_reading = [&call] { return call.connection.socket().has_sent_within(window::kStall); }};
+  wanted.deflates = accepts_gzip(request);
   if (const auto from = request.parameter("from")) wanted.from = timestamp(format::parse_timestamp(*from));
   if (const std::string id(request.header("last-event-id")); !id.empty()) {
     // A browser that reconnects repeats its URL, and adds the last id that it got, which is newer.
@@ -58,45 +75,56 @@ Task<window::SubscribeRequest> subscription_of(const Call& call) {
   for (const std::string& name : request.parameter_list("view")) {
     const auto state = co_await call.catalog_for(Right::kRead, name);
     window::ViewPtr view = catalog::find(state->views, key_named(*state, name));
-    if (!view) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
+    if (!view) {
+      throw query::not_a_view(*state, key_named(*state, name),
+                              {sqlstate::kUndefinedTable, "view \"{}\" does not exist", name});
+    }
     call.require(Right::kRead, view->id, view->name);
     if (std::ranges::count(wanted.views, view) == 0) wanted.views.push_back(std::move(view));
   }
   if (wanted.views.empty())
     throw Error(sqlstate::kInvalidParameter, "name at least one view, as in ?view=load");
-  if (const auto where = request.parameter("where"))
-    co_await call.services.queries.add_filter(wanted, *where, call.login.user);
   co_return wanted;
 }
 
 // Events are sent as the bytes that all of this node's subscribers share.
 class Subscriber {
  public:
-  Subscriber(const Call& call, window::SubscribeRequest wanted)
+  Subscriber(const Call& call, window::SubscribeRequest wanted, catalog::Restrictions restrictions)
       : call_(call),
         as_events_(asks_for_events(call.request)),
+        gzip_(wanted.deflates ? std::make_optional<format::GzipStream>() : std::nullopt),
         rights_(call.services.runtime, call.services.catalog, call.login, relations_of(wanted)),
+        empty_finals_(wanted, restrictions),
         cursors_(by_view(wanted.after)),
-        subscription_(call.services.windows.subscribe(std::move(wanted))) {}
+        subscription_(call.services.windows.subscribe(std::move(wanted))) {
+    rights_.rely_on(std::move(restrictions));
+  }
 
   Task<> run() {
     std::vector<window::EventPtr> events = co_await next();
-    call_.connection.begin_stream({.content_type = as_events_ ? kEventStream : "application/x-ndjson",
-                                   .headers = "X-Accel-Buffering: no\r\n"});
+    call_.connection.begin_stream(
+        {.content_type = as_events_ ? kEventStream : "application/x-ndjson",
+         .headers = fmt::format("X-Accel-Buffering: no\r\nVary: Accept-Encoding\r\n{}",
+                                gzip_ ? "Content-Encoding: gzip\r\n" : "")});
     std::vector<Task<>> tasks;
     tasks.push_back(follow(std::move(events)));
     tasks.push_back(hang_up_if_evicted());
     const Error error = *co_await failure_of(when_all(call_.services.runtime, std::move(tasks)));
     call_.audit_failure("SUBSCRIBE", error);
     const std::string line = error_line(error);
-    co_await call_.connection.stream({as_events_ ? "data: " : "", line, as_events_ ? "\n" : ""});
+    if (as_events_) add("data: ");
+    add(line);
+    if (as_events_) add("\n");
+    if (gzip_) gzip_->finish();
+    co_await flush();
     co_await call_.connection.end_stream();
   }
 
  private:
   Task<> follow(std::vector<window::EventPtr> events) {
     while (true) {
-      co_await send(std::move(events));
+      if (!events.empty()) co_await send(std::move(events));
       events = co_await next();
     }
   }
@@ -105,6 +133,7 @@ class Subscriber {
     std::vector<window::EventPtr> events = co_await subscription_->next();
     co_await rights_.check();
     window::hide_records(events, rights_);
+    empty_finals_.drop_from(events);
     co_return events;
   }
 
@@ -115,20 +144,25 @@ class Subscriber {
   }
 
   Task<> send(std::vector<window::EventPtr> events) {
-    std::vector<std::string_view> pieces;
     std::deque<std::string> texts;
     for (const window::EventPtr& event : events) {
       const std::string& suffix = texts.emplace_back(subscription_->cursor_suffix(*event));
       if (as_events_) {
-        if (!event->cursor.empty() && needs_id(*event, suffix))
-          pieces.emplace_back(texts.emplace_back(id_line()));
-        pieces.emplace_back("data: ");
+        if (!event->cursor.empty() && needs_id(*event, suffix)) add(texts.emplace_back(id_line()));
+        add("data: ");
       }
-      std::ranges::remove_copy(json_pieces(*event, suffix), std::back_inserter(pieces), std::string_view());
-      if (as_events_) pieces.emplace_back("\n");
+      if (gzip_) gzip_->add(event->json_head);
+      for (const std::string_view piece : json_pieces(*event, suffix)) add(piece);
+      if (as_events_) add("\n");
     }
-    co_await call_.connection.stream(std::move(pieces));
+    co_await flush();
   }
+
+  void add(std::string_view text) {
+    if (!text.empty()) gzip_ ? gzip_->add(text) : pieces_.push_back(text);
+  }
+
+  Task<> flush() { return call_.connection.stream(gzip_ ? gzip_->take() : std::exchange(pieces_, {})); }
 
   // Progress gives a view its first cursor, so that a reconnection skips nothing, and keeps that of a quiet
   // view ahead of retention. Ids are too long to come with each.
@@ -152,7 +186,10 @@ class Subscriber {
 
   const Call& call_;
   bool as_events_;
+  std::optional<format::GzipStream> gzip_;
+  std::vector<std::string_view> pieces_;  // In its stead.
   catalog::ReadRights rights_;
+  window::EmptyFinals empty_finals_;
 
   std::map<uint32_t, std::string> cursors_;  // By view.
   Instant id_due_;
@@ -170,7 +207,10 @@ Task<> ask_to_subscribe_again(Connection& connection, Error error) {
 }
 
 Task<> get_subscribe(const Call& call) {
-  Subscriber subscriber(call, co_await subscription_of(call));
+  window::SubscribeRequest wanted = co_await subscription_of(call);
+  catalog::Restrictions restrictions =
+      co_await call.services.queries.add_filters(wanted, call.request.parameter("where"), call.login.user);
+  Subscriber subscriber(call, std::move(wanted), std::move(restrictions));
   co_await subscriber.run();
 }
 

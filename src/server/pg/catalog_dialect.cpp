@@ -29,9 +29,8 @@ constexpr std::string_view kNoForeignKeys =
 
 // Tried in order, each over the whole text.
 constexpr Phrase kPhrases[] = {
-    // What Millrace has none of: policies, statistics, publications of tables, inheritance, functions, event
+    // What Millrace has none of: statistics, publications of tables, inheritance, functions, event
     // triggers, other constraints.
-    {"SELECT pol.polname, ___ pol.polrelid = _1 ORDER BY 1", "SELECT 1 WHERE false"},
     {"SELECT oid, stxrelid ___ ORDER BY nsp, stxname", "SELECT 1 WHERE false"},
     {"SELECT pubname ___ pg_catalog.pg_relation_is_publishable(_1) ORDER BY 1", "SELECT 1 WHERE false"},
     {"SELECT c.oid::pg_catalog.regclass FROM ___ ORDER BY inhseqno", "SELECT 1 WHERE false"},
@@ -73,7 +72,6 @@ constexpr Phrase kPhrases[] = {
     {"(SELECT con.conrelid ___ contype = _1 ___) AS attr",
      "(SELECT *, NULL AS description, conkeycount AS indnkeyatts, false AS indnullsnotdistinct "
      "FROM pg_constraint WHERE contype = _1) AS attr"},
-    {"classoid = CAST(_1 AS REGCLASS)", "classoid <> 0"},
     {"pg_catalog.pg_table_is_visible(pg_catalog.pg_class.oid)", "pg_class.relvisible"},
     {"pg_catalog.pg_get_viewdef(pg_catalog.pg_class.oid)", "pg_class.reldefinition"},
     {"pg_get_viewdef(c.oid) view_def", "c.reldefinition AS view_def"},
@@ -88,42 +86,39 @@ constexpr Phrase kPhrases[] = {
     {"t.oid = _1::regtype", "t.typname = _1"},
 
     // psql
+    {"SELECT pol.polname, ___ pol.polrelid = _1 ORDER BY 1",
+     "SELECT polname, polpermissive, polrolenames, polqual, polwithcheck, "
+     "CASE polcmd WHEN 'r' THEN 'SELECT' END FROM pg_catalog.pg_policy WHERE polrelid = _1 ORDER BY 1"},
     {"OPERATOR(pg_catalog.~)", "~"},
     {"COLLATE pg_catalog.default", ""},
     {"pg_catalog.pg_table_is_visible(_1.oid)", "_1.relvisible"},
-    {"pg_catalog.pg_get_userbyid(", "pg_get_userbyid("},
-    {"pg_get_userbyid(_1.relowner)", "_1.relownername"},
-    {"pg_get_userbyid(_1.nspowner)", "_1.nspownername"},
-    {"pg_get_userbyid(___)", "'millrace'"},
+    {"pg_catalog.pg_get_userbyid(_1.datdba)", "'millrace'"},
+    {"pg_catalog.pg_get_userbyid(pubowner)", "'millrace'"},
+    {"pg_catalog.pg_get_userbyid(subowner)", "'millrace'"},
     {"pg_catalog.pg_encoding_to_char(d.encoding)", "'UTF8'"},
     {"pg_catalog.format_type(_1.atttypid, _1.atttypmod)", "_1.atttypname"},
+    {"format_type(_1.atttypid, _1.atttypmod)", "_1.atttypname"},
     {"pg_catalog.array_to_string(c.reloptions || ___ x), ', ')", "c.reloptions"},
     {"pg_catalog.array_to_string(c.relacl, E'\\n')", "c.relacl"},
     {"pg_catalog.array_to_string(n.nspacl, E'\\n')", "n.nspacl"},
     {"pg_catalog.array_to_string(ARRAY(SELECT attname ___ attacl IS NOT NULL), E'\\n')", "NULL::text"},
-    {"pg_catalog.array_to_string(ARRAY(SELECT polname ___ polrelid = c.oid), E'\\n')", "NULL::text"},
+    {"pg_catalog.array_to_string(ARRAY(SELECT polname ___ polrelid = c.oid), E'\\n')",
+     "(SELECT string_agg(polsummary, E'\\n' ORDER BY polname) FROM pg_catalog.pg_policy WHERE polrelid = "
+     "c.oid)"},
     {"pg_catalog.array_to_string(setconfig, E'\\n')", "setconfig"},
     {"r.oid = setrole", "r.rolname = setrolename"},
-    {"'pg_catalog.pg_extension'::pg_catalog.regclass", "0"},
     {"pg_catalog.array_to_string(_1._2, E'\\n')", "NULL::text"},
     {"pg_catalog.array_length(_1._2, 1) = 0", "false"},
     {"pg_catalog.pg_size_pretty(___))", "NULL::text"},
     {"CASE WHEN pg_catalog.has_database_privilege(___ END", "NULL::text"},
-    {"pg_catalog.obj_description(", "obj_description("},
-    {"pg_catalog.col_description(", "col_description("},
-    {"obj_description(_1.oid __)",
-     "(SELECT description FROM pg_catalog.pg_description noted WHERE noted.objoid = _1.oid AND "
-     "noted.objsubid = 0)"},
-    {"col_description(_1._2, _3.attnum)",
-     "(SELECT description FROM pg_catalog.pg_description noted WHERE noted.objoid = _1._2 "
-     "AND noted.objsubid = _3.attnum)"},
-    {"obj_description(___)", "NULL::text"},
     {"pg_catalog.shobj_description(___)", "NULL::text"},
-    {"col_description(___)", "NULL::text"},
     {"c.reloftype::pg_catalog.regtype::pg_catalog.text", "''"},
     {"(SELECT pg_catalog.pg_get_expr(d.adbin ___ a.atthasdef)", "a.attdefault"},
     {"(SELECT c.collname ___ t.typcollation)", "NULL::text"},
-    {"ARRAY(SELECT b.rolname ___ m.member = r.oid)", "'{}'"},
+    {"ARRAY(SELECT b.rolname ___ m.member = r.oid)",
+     "(SELECT '{' || coalesce(string_agg(b.rolname, ',' ORDER BY b.rolname), '') || '}' "
+     "FROM pg_catalog.pg_auth_members m JOIN pg_catalog.pg_roles b ON m.roleid = b.oid WHERE m.member = "
+     "r.oid)"},
     {"pg_catalog.pg_get_viewdef(_1::pg_catalog.oid, true)",
      "reldefinition FROM pg_catalog.pg_class WHERE oid = _1"},
     {"pg_catalog.pg_get_indexdef(i.indexrelid, 0, true)", "i.inddefinition"},
@@ -136,18 +131,14 @@ constexpr Phrase kPhrases[] = {
     {"typname, typreceive,", "typname, typreceivename AS typreceive,"},
     {"typreceive::text", "typreceivename"},
     {"OR typsend != 0", ""},
-    {"::regclass::oid", "::regclass"},
 
     // dbt
     {"pg_is_other_temp_schema(__)", "false"},
+    {"array_to_string(array_agg(a.attname), ',')", "string_agg(a.attname, ',' ORDER BY a.attnum)"},
+    {"a.attrelid = t.oid and a.attnum = ANY(ix.indkey)",
+     "a.attrelid = t.oid AND a.attkeyposition IS NOT NULL"},
 
     // JDBC
-    {"_1::regclass",
-     "coalesce((SELECT named.oid FROM pg_catalog.pg_class named "
-     "JOIN pg_catalog.pg_namespace home ON home.oid = named.relnamespace "
-     "WHERE CASE WHEN strpos(_1, '\"') > 0 THEN replace(_1, '\"', '') ELSE lower(_1) END "
-     "IN (home.nspname || '.' || named.relname, CASE WHEN named.relvisible THEN named.relname END) LIMIT 1), "
-     "\"missing relation\"(_1))"},
     {"pg_catalog.pg_get_expr(def.adbin, def.adrelid)", "a.attdefault"},
     {"pg_catalog.pg_get_expr(___)", "NULL::text"},
     {"(pg_catalog.current_schemas(true))[1]", "'pg_catalog'"},

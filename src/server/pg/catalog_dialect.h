@@ -1,4 +1,4 @@
-// Lets clients' own catalog queries run on an engine that has no arrays, no OID types and no catalog
+// Lets clients' own catalog queries run on an engine that has no arrays, and few of the catalog's
 // functions.
 #pragma once
 

@@ -4,21 +4,18 @@
 
 #include "catalog/model/privileges.h"
 #include "catalog/service.h"
+#include "column/dropped.h"
+#include "expr/types.h"
 #include "format/array.h"
 #include "format/parse.h"
-#include "server/pg/relations.h"
+#include "query/bind/names.h"
+#include "query/settings.h"
+#include "server/pg/policy_tables.h"
 #include "server/pg/types.h"
 
 namespace millrace::server::pg {
 namespace {
 
-constexpr Type kBool{TypeId::kBoolean};
-constexpr Type kSmall{TypeId::kSmallint};
-constexpr Type kInt{TypeId::kInteger};
-constexpr Type kOid{TypeId::kBigint};
-constexpr Type kText{TypeId::kText};
-
-constexpr int64_t kOwnerOid = 10;
 constexpr int64_t kIndexMethodOid = 403;
 constexpr int64_t kUnknownTypeOid = 705;
 constexpr int64_t kArrayReceiveOid = 2400;
@@ -26,86 +23,51 @@ constexpr int64_t kVarcharOid = 1043;
 constexpr int64_t kTablespaceOid = 1663;
 constexpr int64_t kCatalogSchemaOid = 11;
 
-// As text, or NULL.
-struct Value {
-  Value() = default;
-  template <class T>
-  Value(const T& value) : text(fmt::format("{}", value)) {}
-  template <class T>
-  Value(const std::optional<T>& value) : Value(value ? Value(*value) : Value()) {}
-
-  std::optional<std::string> text;
-};
-
-using Table = std::vector<std::vector<Value>>;
-
-// A column that is the same in every row.
-struct Constant {
-  Field field;
-  Value value;
-};
-
-// What a user's query sees.
-struct Sight {
-  bool is_administrator() const { return state.allows(user, Right::kAdmin); }
-
-  const catalog::State& state;
-  std::vector<Relation> relations;
-  std::string user;
-  std::map<std::string, Namespace> schemas;
-};
-
-struct Definition {
-  std::string schema;
-  std::string name;
-  Schema columns;
-  std::vector<Constant> constants;
-  Table (*rows)(const Sight&) = [](const Sight&) { return Table(); };
-};
-
 Definition pg_class() {
-  return {"pg_catalog",
-          "pg_class",
-          {{"oid", kOid},
-           {"relname", kText},
-           {"relnamespace", kOid},
-           {"relkind", kText},
-           {"relam", kOid},
-           {"relhasindex", kBool},
-           {"relvisible", kBool},
-           {"reloptions", kText},
-           {"reldefinition", kText},
-           {"relacl", kText},
-           {"relownername", kText},
-           {"relfullname", kText}},
-          {{{"relowner", kOid}, kOwnerOid},
-           {{"relchecks", kSmall}, 0},
-           {{"relhasrules", kBool}, false},
-           {{"relhassubclass", kBool}, false},
-           {{"relhastriggers", kBool}, false},
-           {{"relrowsecurity", kBool}, false},
-           {{"relforcerowsecurity", kBool}, false},
-           {{"relispartition", kBool}, false},
-           {{"reltablespace", kOid}, 0},
-           {{"reloftype", kOid}, 0},
-           {{"reltoastrelid", kOid}, 0},
-           {{"relpersistence", kText}, "p"},
-           {{"relreplident", kText}, "d"},
-           {{"reltuples", {TypeId::kReal}}, -1},
-           {{"relpages", kInt}, 0}},
-          [](const Sight& sight) {
-            Table rows;
-            for (const Relation& one : sight.relations) {
-              const int64_t schema = sight.schemas.at(one.schema).oid;
-              rows.push_back({one.oid, one.name, schema, static_cast<char>(one.kind), 0, !one.key.empty(),
-                              one.is_visible, one.options, one.definition, one.privileges, one.owner,
-                              one.key_in_catalog});
-              if (!one.key.empty())
-                rows.push_back({one.key_oid(), one.key_name(), schema, 'i', kIndexMethodOid, false,
-                                one.is_visible, "", "", "", one.owner, ""});
-            }
-            return rows;
-          }};
+  return {
+      "pg_catalog",
+      "pg_class",
+      {{"oid", kOid},
+       {"relname", kText},
+       {"relnamespace", kOid},
+       {"relkind", kText},
+       {"relam", kOid},
+       {"relhasindex", kBool},
+       {"relvisible", kBool},
+       {"reloptions", kText},
+       {"reldefinition", kText},
+       {"relacl", kText},
+       {"relowner", kOid},
+       {"relfullname", kText},
+       {"relrowsecurity", kBool},
+       {"relforcerowsecurity", kBool},
+       {"relpersistence", kText}},
+      {{{"relchecks", kSmall}, 0},
+       {{"relhasrules", kBool}, false},
+       {{"relhassubclass", kBool}, false},
+       {{"relhastriggers", kBool}, false},
+       {{"relispartition", kBool}, false},
+       {{"reltablespace", kOid}, 0},
+       {{"reloftype", kOid}, 0},
+       {{"reltoastrelid", kOid}, 0},
+       {{"relreplident", kText}, "d"},
+       {{"reltuples", {TypeId::kReal}}, -1},
+       {{"relpages", kInt}, 0}},
+      [](const Sight& sight) {
+        Table rows;
+        for (const Relation& one : sight.relations) {
+          const int64_t schema = sight.schemas.at(one.schema).oid;
+          const int64_t owner = sight.roles.at(one.owner);
+          const char persistence = one.schema == query::kTemporarySchema ? 't' : 'p';
+          rows.push_back({one.oid, one.name, schema, static_cast<char>(one.kind), 0, !one.key.empty(),
+                          one.is_visible, one.options, one.definition, one.privileges, owner,
+                          one.key_in_catalog, one.has_row_security, one.forces_row_security, persistence});
+          if (!one.key.empty())
+            rows.push_back({one.key_oid(), one.key_name(), schema, 'i', kIndexMethodOid, false,
+                            one.is_visible, "", "", "", owner, "", false, false, persistence});
+        }
+        return rows;
+      }};
 }
 
 // One row for each relation that has a primary key.
@@ -122,7 +84,9 @@ template <Relation::Kind kKind>
 Table names_of_kind(const Sight& sight) {
   Table rows;
   for (const Relation& one : sight.relations) {
-    if (one.kind == kKind) rows.push_back({one.schema, one.name, one.owner, one.definition});
+    if (one.kind != kKind) continue;
+    rows.push_back({one.schema, one.name, one.owner,
+                    kKind == Relation::Kind::kTable ? Value(one.has_row_security) : Value(one.definition)});
   }
   return rows;
 }
@@ -130,12 +94,12 @@ Table names_of_kind(const Sight& sight) {
 Definition pg_namespace() {
   return {"pg_catalog",
           "pg_namespace",
-          {{"nspname", kText}, {"oid", kOid}, {"nspownername", kText}, {"nspacl", kText}},
-          {{{"nspowner", kOid}, kOwnerOid}},
+          {{"nspname", kText}, {"oid", kOid}, {"nspowner", kOid}, {"nspacl", kText}},
+          {},
           [](const Sight& sight) {
             Table rows;
             for (const auto& [name, one] : sight.schemas)
-              rows.push_back({name, one.oid, one.owner, one.privileges});
+              rows.push_back({name, one.oid, sight.roles.at(one.owner), one.privileges});
             return rows;
           }};
 }
@@ -207,6 +171,7 @@ Definition pg_attribute() {
                 const std::optional<uint32_t> length = one.length_of(column);
                 const std::optional<std::string> initial = one.default_of(column);
                 const std::optional<int64_t> in_key = one.key_position(column++);
+                if (is_dropped(name)) continue;
                 const auto add = [&](int64_t relation, int64_t number) {
                   rows.push_back({relation, name, number, length ? kVarcharOid : wire_type_of(type).oid,
                                   length ? Value(*length + 4) : Value(modifier_of(type)),
@@ -270,20 +235,11 @@ Definition pg_constraint() {
           }>};
 }
 
-char category_of(TypeId type) {
-  using enum TypeId;
-  if (type == kBoolean) return 'B';
-  if (type == TypeId::kText) return 'S';
-  if (type == kInterval) return 'T';
-  if (type == kDate || type == kTimestamp || type == kLocalTimestamp) return 'D';
-  return type == kUuid || type == kJsonb || type == kBytes ? 'U' : 'N';
-}
-
 // Drivers tell how a type is sent by the name of this function. Its OID is their only way to it.
 std::pair<int64_t, std::string> receiver_of(const WireType& type) {
   constexpr int64_t kFirstReceiverOid = 5000;
-  constexpr std::array kWithUnderscore = {"numeric", "uuid", "timestamptz", "timestamp",
-                                          "jsonb",   "date", "interval",    "json"};
+  constexpr std::array kWithUnderscore = {"numeric", "uuid",     "timestamptz", "timestamp", "jsonb",
+                                          "date",    "interval", "json",        "time"};
   const std::string name(type.name);
   return {kFirstReceiverOid + type.oid,
           name + (std::ranges::count(kWithUnderscore, name) > 0 ? "_recv" : "recv")};
@@ -312,8 +268,8 @@ Definition pg_type() {
             Table rows{{kUnknownTypeOid, "unknown", -2, 0, 'p', 'X', 0, 0, "-"}};
             for (const WireType& type : wire_types()) {
               const auto [receiver, name] = receiver_of(type);
-              rows.push_back({type.oid, type.name, type.size, type.array_oid, 'b', category_of(type.id), 0,
-                              receiver, name});
+              rows.push_back({type.oid, type.name, type.size, type.array_oid, 'b',
+                              std::to_underlying(expr::category_of({type.id})), 0, receiver, name});
               // Npgsql sends no array as a parameter unless it finds its type here.
               rows.push_back({type.array_oid, fmt::format("_{}", type.name), -1, 0, 'b', 'A', type.oid,
                               kArrayReceiveOid, "array_recv"});
@@ -401,20 +357,48 @@ Definition pg_roles() {
        {"rolsuper", kBool},
        {"rolcreaterole", kBool},
        {"rolcanlogin", kBool},
-       {"rolconnlimit", kInt}},
+       {"rolconnlimit", kInt},
+       {"rolbypassrls", kBool},
+       {"oid", kOid}},
       {{{"rolinherit", kBool}, true},
        {{"rolcreatedb", kBool}, false},
        {{"rolvaliduntil", {TypeId::kTimestamp}}},
-       {{"rolreplication", kBool}, false},
-       {{"rolbypassrls", kBool}, false}},
+       {{"rolreplication", kBool}, false}},
       [](const Sight& sight) {
         Table rows;
         for (const auto& [name, user] : sight.state.users) {
           const bool admin = sight.state.allows(name, Right::kAdmin);
-          rows.push_back({name, admin, admin, !user->is_locked, user->options.connection_limit.value_or(-1)});
+          rows.push_back({name, admin, admin, !user->is_locked, user->options.connection_limit.value_or(-1),
+                          user->bypasses_row_security, sight.roles.at(name)});
         }
         return rows;
       }};
+}
+
+Definition pg_auth_members() {
+  return {"pg_catalog",
+          "pg_auth_members",
+          {{"roleid", kOid}, {"member", kOid}},
+          {{{"admin_option", kBool}, false}},
+          [](const Sight& sight) {
+            Table rows;
+            for (const auto& [name, user] : sight.state.users) {
+              for (const std::string& role : user->member_of)
+                rows.push_back({sight.roles.at(role), sight.roles.at(name)});
+            }
+            return rows;
+          }};
+}
+
+Definition pg_settings() {
+  return {"pg_catalog", "pg_settings", {{"name", kText}, {"setting", kText}}, {}, [](const Sight& sight) {
+            // The JDBC driver asks for this one, which SHOW lacks.
+            std::map<std::string, std::string> settings{{"max_index_keys", "32"}};
+            settings.insert(sight.settings.begin(), sight.settings.end());
+            Table rows;
+            for (const auto& [name, value] : settings) rows.push_back({name, value});
+            return rows;
+          }};
 }
 
 Definition pg_database() {
@@ -478,7 +462,8 @@ Definition pg_db_role_setting() {
               if (name != sight.user && !sight.is_administrator()) continue;
               std::string lines;
               for (const auto& [setting, value] : user->options.settings)
-                lines += fmt::format("{}{}={}", lines.empty() ? "" : "\n", setting, value);
+                lines += fmt::format("{}{}={}", lines.empty() ? "" : "\n", setting,
+                                     query::Settings::shown(setting, value));
               if (!lines.empty()) rows.push_back({name, lines});
             }
             return rows;
@@ -486,18 +471,20 @@ Definition pg_db_role_setting() {
 }
 
 Definition information_tables() {
-  return {
-      "information_schema",
-      "tables",
-      {{"table_schema", kText}, {"table_name", kText}, {"table_type", kText}},
-      {{{"table_catalog", kText}, "millrace"}},
-      [](const Sight& sight) {
-        Table rows;
-        for (const Relation& one : sight.relations) {
-          rows.push_back({one.schema, one.name, one.kind == Relation::Kind::kTable ? "BASE TABLE" : "VIEW"});
-        }
-        return rows;
-      }};
+  return {"information_schema",
+          "tables",
+          {{"table_schema", kText}, {"table_name", kText}, {"table_type", kText}},
+          {{{"table_catalog", kText}, "millrace"}},
+          [](const Sight& sight) {
+            Table rows;
+            for (const Relation& one : sight.relations) {
+              rows.push_back({one.schema, one.name,
+                              one.schema == query::kTemporarySchema ? "LOCAL TEMPORARY"
+                              : one.kind == Relation::Kind::kTable  ? "BASE TABLE"
+                                                                    : "VIEW"});
+            }
+            return rows;
+          }};
 }
 
 Definition information_columns() {
@@ -522,6 +509,7 @@ Definition information_columns() {
                 const std::optional<uint32_t> length = one.length_of(column);
                 const std::optional<std::string> initial = one.default_of(column);
                 const bool required = one.key_position(column++) || not_null;
+                if (is_dropped(name)) continue;
                 const auto if_bounded = [&](int digits) {
                   return type.precision > 0 ? Value(digits) : Value();
                 };
@@ -594,7 +582,7 @@ std::vector<Definition> definitions() {
       pg_namespace(),
       {"pg_catalog",
        "pg_tables",
-       {{"schemaname", kText}, {"tablename", kText}, {"tableowner", kText}},
+       {{"schemaname", kText}, {"tablename", kText}, {"tableowner", kText}, {"rowsecurity", kBool}},
        {},
        names_of_kind<kTable>},
       {"pg_catalog",
@@ -617,12 +605,7 @@ std::vector<Definition> definitions() {
        {{"oid", kOid}, {"spcname", kText}},
        {},
        [](const Sight&) { return Table{{kTablespaceOid, "pg_default"}}; }},
-      // The JDBC driver asks for this one setting here, and for the rest with SHOW.
-      {"pg_catalog",
-       "pg_settings",
-       {{"name", kText}, {"setting", kText}},
-       {},
-       [](const Sight&) { return Table{{"max_index_keys", 32}}; }},
+      pg_settings(),
       pg_proc(),
       pg_rewrite(),
       pg_depend(),
@@ -635,6 +618,9 @@ std::vector<Definition> definitions() {
       {"pg_catalog", "pg_opclass", {{"oid", kOid}, {"opcname", kText}, {"opcdefault", kBool}}},
       {"pg_catalog", "pg_attrdef", {{"adrelid", kOid}, {"adnum", kSmall}}},
       pg_description(),
+      pg_policies(),
+      pg_policy(),
+      pg_auth_members(),
       {"pg_catalog",
        "pg_extension",
        {{"oid", kOid}, {"extname", kText}, {"extversion", kText}, {"extnamespace", kOid}}},
@@ -665,8 +651,9 @@ Batch batch_of(const Definition& definition, const Table& rows) {
 // On a worker, since a cluster may have thousands of views.
 Task<Batch> read(const Definition& definition, const Services& services, const query::Viewer& viewer) {
   return offload(services.runtime, Priority::kScan, [definition, viewer, system = services.queries.tables()] {
-    return batch_of(definition, definition.rows({*viewer.catalog, relations_of(viewer, system), viewer.user,
-                                                 namespaces_of(viewer)}));
+    return batch_of(definition,
+                    definition.rows({*viewer.catalog, relations_of(viewer, system), viewer.user,
+                                     namespaces_of(viewer), role_oids(*viewer.catalog), viewer.settings}));
   });
 }
 

@@ -212,8 +212,16 @@ Task<> Conversation::end_batch() {
   return session_.commit_group();
 }
 
-Task<std::vector<query::Statement>> Conversation::statements_of(std::string_view sql) {
-  co_return co_await parse_sql(runtime_, co_await reworded(runtime_, std::string(sql)), parsed_);
+// A driver that names no statements sends the same text again for each set of parameters. A tree depends on
+// its text alone, so the last one is kept if it is small.
+Task<std::vector<query::Statement>> Conversation::statements_to_prepare(std::string_view sql) {
+  constexpr size_t kKeptBytesMax = size_t{16} << 10;
+  std::string text = co_await reworded(runtime_, std::string(sql));
+  if (last_prepared_ && last_prepared_->source() == text) co_return std::vector{*last_prepared_};
+  last_prepared_.reset();
+  std::vector<query::Statement> statements = co_await parse_sql(runtime_, std::move(text), parsed_);
+  if (statements.size() == 1 && statements[0].memory_bytes() <= kKeptBytesMax) last_prepared_ = statements[0];
+  co_return statements;
 }
 
 Task<> Conversation::run_simple(std::string_view sql) {
@@ -224,7 +232,8 @@ Task<> Conversation::run_simple(std::string_view sql) {
     co_await runner_.commit_group();
     co_return co_await runner_.run(portal, 0);
   }
-  const std::vector<query::Statement> statements = co_await statements_of(sql);
+  const std::vector<query::Statement> statements =
+      co_await parse_sql(runtime_, co_await reworded(runtime_, std::string(sql)), parsed_);
   if (statements.empty()) wire_.send('I');
   if (statements.size() > 1) session_.group_statements_of_text();
   for (const query::Statement& statement : statements) {
@@ -246,7 +255,7 @@ Task<> Conversation::run_simple(std::string_view sql) {
 Task<> Conversation::parse(Message message) {
   const std::string name(message.text());
   const std::string_view sql = message.text();
-  const std::vector<query::Statement> statements = co_await statements_of(sql);
+  const std::vector<query::Statement> statements = co_await statements_to_prepare(sql);
   std::vector<uint32_t> oids = read_list<uint32_t>(message);
   if (is_type_lookup(sql)) oids = {kOidArrayOid};
   if (statements.size() > 1)

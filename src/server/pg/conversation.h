@@ -32,7 +32,7 @@ class Conversation {
   Task<> handle(Message message);
   Task<> sync();
   Task<> end_batch();
-  Task<std::vector<query::Statement>> statements_of(std::string_view sql);
+  Task<std::vector<query::Statement>> statements_to_prepare(std::string_view sql);
   Task<> run_simple(std::string_view sql);
   Task<> parse(Message message);
   Task<> bind(Message message);
@@ -47,6 +47,7 @@ class Conversation {
   Wire& wire_;
   bool has_logged_in_;
   InputCharge parsed_{runtime_};
+  std::optional<query::Statement> last_prepared_;  // See statements_to_prepare().
   query::Session session_;
   Runner runner_;
   Signal terminated_{runtime_};

@@ -10,6 +10,7 @@
 #include "catalog/service.h"
 #include "query/parse/errors.h"
 #include "server/access.h"
+#include "server/oidc/jwt.h"
 #include "server/pg/catalog_tables.h"
 #include "server/pg/conversation.h"
 
@@ -24,6 +25,7 @@ constexpr uint32_t kGssRequest = 80877104;
 
 // The kinds of authentication message.
 constexpr int32_t kAuthenticated = 0;
+constexpr int32_t kClearPassword = 3;
 constexpr int32_t kSaslStart = 10;
 constexpr int32_t kSaslContinue = 11;
 constexpr int32_t kSaslFinal = 12;
@@ -84,10 +86,11 @@ void apply_options(query::Session& session, std::string_view options) {
   }
 }
 
-Task<Message> read_sasl(Wire& wire, Instant deadline) {
+Task<Message> read_answer(Wire& wire, Instant deadline) {
   co_await wire.flush();
   const Message message = co_await wire.read(deadline);
-  if (message.type() != 'p') throw Error(sqlstate::kProtocolViolation, "expected a SASL response");
+  if (message.type() != 'p')
+    throw Error(sqlstate::kProtocolViolation, "expected a password or a SASL response");
   co_return message;
 }
 
@@ -181,26 +184,53 @@ Task<std::optional<Port::Parameters>> Port::read_startup(Wire& wire, Instant dea
 Task<catalog::Login> Port::authenticate(Wire& wire, std::string user, Instant deadline) {
   // Catching up first means that a password changed through another node no longer works here.
   std::ignore = co_await services_.catalog.sync();
+  // The way is chosen before the client has shown anything, and SCRAM would not reveal a token.
+  if (has_single_sign_on(services_) && catalog::may_sign_on(*services_.catalog.state(), user))
+    co_return co_await authenticate_in_clear(wire, std::move(user), deadline);
+  co_return co_await authenticate_by_scram(wire, std::move(user), deadline);
+}
+
+Error Port::wrong_password(std::string_view user) const {
+  ++services_.runtime.metrics()[catalog::kFailedLoginsMetric];
+  return {sqlstate::kWrongPassword, "password authentication failed for user \"{}\"", user};
+}
+
+Task<catalog::Login> Port::authenticate_in_clear(Wire& wire, std::string user, Instant deadline) {
+  wire.send('R').number(kClearPassword);
+  wire.admit_token();
+  const std::string secret((co_await read_answer(wire, deadline)).text());
+  or_throw(co_await services_.catalog.confirm_login(user));
+  // A password can have any form.
+  if (const auto known = catalog::find(services_.catalog.state()->users, user);
+      known && known->has_password() && co_await passwords_.accepts(services_.runtime, known, secret)) {
+    catalog::Login::of_request(*known).check(*services_.catalog.state(), services_.runtime.wall_time());
+    co_return catalog::Login::of_session(*known);
+  }
+  if (!oidc::looks_like_jwt(secret)) throw wrong_password(user);
+  catalog::Login login = co_await sign_on(services_, secret);
+  if (login.user == user) co_return login;
+  ++services_.runtime.metrics()[catalog::kFailedLoginsMetric];
+  throw oidc::refusal("it is not for user \"{}\"", user);
+}
+
+Task<catalog::Login> Port::authenticate_by_scram(Wire& wire, std::string user, Instant deadline) {
   const auto known = catalog::find(services_.catalog.state()->users, user);
   ScramExchange scram(user, known && known->has_password() ? std::optional(known->verifier) : std::nullopt,
                       absl::Base64Escape(random_bytes(18)));
   wire.send('R').number(kSaslStart).text(kScram).text("");
 
-  Message first = co_await read_sasl(wire, deadline);
+  Message first = co_await read_answer(wire, deadline);
   if (first.text() != kScram)
     throw Error(sqlstate::kProtocolViolation, "the only SASL mechanism is {}", kScram);
   const std::string challenge = scram.answer_first(first.bytes(first.number<uint32_t>()));
   wire.send('R').number(kSaslContinue).bytes(challenge);
 
   const std::optional<std::string> signature =
-      scram.answer_final((co_await read_sasl(wire, deadline)).rest());
+      scram.answer_final((co_await read_answer(wire, deadline)).rest());
   // Until this node's copy is confirmed, it may go by an old password.
   or_throw(co_await services_.catalog.confirm_login(user));
   const auto current = catalog::find(services_.catalog.state()->users, user);
-  if (!signature || !current || current->verifier != known->verifier) {
-    ++services_.runtime.metrics()[catalog::kFailedLoginsMetric];
-    throw Error(sqlstate::kWrongPassword, "password authentication failed for user \"{}\"", user);
-  }
+  if (!signature || !current || current->verifier != known->verifier) throw wrong_password(user);
   if (current->is_locked) throw catalog::locked_out(user);
   wire.send('R').number(kSaslFinal).bytes(*signature);
   co_return catalog::Login::of_session(*current);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "catalog/access/login.h"
+#include "server/access.h"
 #include "server/pg/wire.h"
 
 namespace millrace::server::pg {
@@ -21,11 +22,15 @@ class Port {
   // Nothing if the client only came to cancel a statement.
   Task<std::optional<Parameters>> read_startup(Wire& wire, Instant deadline);
   Task<catalog::Login> authenticate(Wire& wire, std::string user, Instant deadline);
+  Task<catalog::Login> authenticate_by_scram(Wire& wire, std::string user, Instant deadline);
+  Task<catalog::Login> authenticate_in_clear(Wire& wire, std::string user, Instant deadline);
+  Error wrong_password(std::string_view user) const;
 
   const Services& services_;
   TlsContext tls_;
   size_t sessions_max_;
   size_t sessions_ = 0;
+  PasswordChecker passwords_;
 };
 
 }  // namespace millrace::server::pg

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
 #include "format/print.h"
 
@@ -14,6 +15,8 @@ namespace {
 constexpr int64_t kFirstSystemOid = 10'000;
 constexpr int64_t kFirstUserOid = 16'384;
 constexpr int64_t kFirstPublicOid = 2200;
+constexpr int64_t kClusterOid = 10;
+constexpr int64_t kFirstRoleOid = 1 << 30;
 
 // Leaves room for a table's key and its aside table, and for a view's rule.
 int64_t oid_of(uint32_t id) { return kFirstUserOid + 4 * int64_t{id}; }
@@ -103,6 +106,19 @@ std::set<int64_t> sources_of(const catalog::State& state, const std::string& key
   return oids;
 }
 
+void add_row_security(const query::Viewer& viewer, uint32_t id, Relation& relation) {
+  const catalog::State& state = *viewer.catalog;
+  const catalog::RowSecurity& security = catalog::row_security_of(state, id);
+  relation.has_row_security = security.is_enabled;
+  relation.forces_row_security = security.is_forced;
+  if (security.policies.empty()) return;
+  const bool sees_all =
+      state.allows(viewer.user, Right::kOwn, id) || catalog::may_read_all(state, viewer.user, id);
+  for (const auto& [name, policy] : security.policies) {
+    if (sees_all || catalog::is_for(state, *policy, viewer.user)) relation.policies.push_back(policy);
+  }
+}
+
 // A relation that the viewer has no right on hides a later one too.
 bool is_visible(const query::Viewer& viewer, std::span<const query::VirtualTable> system,
                 const Relation& relation) {
@@ -148,6 +164,18 @@ std::optional<int64_t> Relation::key_position(size_t column) const {
   return found == key.end() ? std::nullopt : std::optional(found - key.begin() + 1);
 }
 
+// Users have no numbers. One that comes from the name stays the same while other users come and go.
+std::map<std::string, int64_t> role_oids(const catalog::State& state) {
+  std::map<std::string, int64_t> oids{{kCluster, kClusterOid}};
+  std::set<int64_t> taken;
+  for (const auto& [name, user] : state.users) {
+    int64_t oid = kFirstRoleOid + static_cast<int64_t>(std::hash<std::string>()(name) % (kFirstRoleOid / 2));
+    while (!taken.insert(oid).second) ++oid;
+    oids.emplace(name, oid);
+  }
+  return oids;
+}
+
 std::map<std::string, Namespace> namespaces_of(const query::Viewer& viewer) {
   const catalog::State& state = *viewer.catalog;
   std::map<std::string, Namespace> all;
@@ -186,6 +214,7 @@ std::vector<Relation> relations_of(const query::Viewer& viewer, std::span<const 
     relation.owner = shown_owner(state, id);
     if (relation.oid == oid_of(id)) {
       relation.comments = comments_on(state, id);
+      add_row_security(viewer, id, relation);
       relation.sources = sources_of(state, relation.key_in_catalog);
       relation.may_grant = user && (user->owns(id) || user->has(Right::kAdmin, kEveryRelation));
       for (const auto& [grantee, def] : state.users) {

@@ -38,6 +38,10 @@ struct Relation {
   std::set<int64_t> sources;              // The OIDs of what a view names.
   std::map<std::string, uint8_t> grants;  // Those on itself that the viewer has or can revoke, by user.
   bool may_grant = false;
+  bool has_row_security = false;
+  bool forces_row_security = false;
+  // A condition may name what the viewer cannot see, so a restricted one is shown only their own.
+  std::vector<std::shared_ptr<const catalog::Policy>> policies;
   bool is_visible = false;  // Its name alone stands for it, by the search path.
 
   std::optional<uint32_t> length_of(uint32_t column) const;
@@ -53,6 +57,8 @@ struct Relation {
   std::optional<int64_t> key_position(size_t column) const;
 };
 
+// By name, with one for kCluster.
+std::map<std::string, int64_t> role_oids(const catalog::State& state);
 // By name.
 std::map<std::string, Namespace> namespaces_of(const query::Viewer& viewer);
 // Those that the viewer has a right on.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "expr/new_types.h"
 #include "format/array.h"
 #include "format/parse.h"
 #include "format/pg_binary.h"
@@ -29,6 +30,7 @@ constexpr WireType kTypes[] = {
     {1114, "timestamp", TypeId::kLocalTimestamp, 8, 1115},
     {3802, "jsonb", TypeId::kJsonb, -1, 3807},
     {1082, "date", TypeId::kDate, 4, 1182},
+    {1083, "time", TypeId::kTimeOfDay, 8, 1183},
     {1186, "interval", TypeId::kInterval, 16, 1187},
     {17, "bytea", TypeId::kBytes, -1, 1001},
     {1043, "varchar", TypeId::kText, -1, 1015},
@@ -48,14 +50,14 @@ int32_t modifier_of(Type type) { return type.precision == 0 ? -1 : (type.precisi
 
 const WireType* element_of(uint32_t oid) {
   const WireType* found = std::ranges::find(kTypes, oid, &WireType::array_oid);
-  return found == std::end(kTypes) || found->id == TypeId::kBytes ? nullptr : found;
+  return found == std::end(kTypes) ? nullptr : found;
 }
 
 std::optional<Type> parameter_type(uint32_t oid) {
   if (oid == 0 || oid == kUnknownOid) return std::nullopt;
   if (element_of(oid)) return Type{TypeId::kText};
   const WireType* found = std::ranges::find(kTypes, oid, &WireType::oid);
-  if (found != std::end(kTypes) && found->id != TypeId::kBytes) return Type{found->id};
+  if (found != std::end(kTypes)) return expr::available({found->id});
   throw Error(sqlstate::kUnsupported, "parameters of the type with OID {} are not supported", oid);
 }
 

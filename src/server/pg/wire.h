@@ -71,11 +71,13 @@ class Wire {
  public:
   // Before a client has logged in, and after.
   static constexpr size_t kEarlyBytesMax = 10'000;
+  static constexpr size_t kTokenBytesMax = 65'535;
   static constexpr size_t kMessageBytesMax = size_t{64} << 20;
 
   Wire(Socket& socket, Runtime& runtime) : socket_(socket), charge_(runtime) {}
 
   Socket& socket() const { return socket_; }
+  void admit_token() { message_bytes_max_ = kTokenBytesMax; }
   void admit_large_messages() { message_bytes_max_ = kMessageBytesMax; }
 
   // A message is valid until the next is asked for. One whose length is impossible throws, and nothing can be

@@ -3,6 +3,8 @@
 // A record matches at most one row of a dimension, so each column of that row is a function of the record.
 // A plan has it as an expression, called an attribute, and has no joins: an inner join is a term of the
 // filter. Views that join alike so have equal expressions, and share their work as others do.
+//
+// A column of the previous record is an attribute too. Its join has a reach in place of a dimension.
 #pragma once
 
 #include <span>
@@ -23,6 +25,8 @@ struct DimensionJoin {
   uint32_t dimension = 0;
   expr::Expr time;
   std::vector<expr::Expr> keys;  // Of exactly the key's types. They may use other joins' attributes.
+  // Unless it is zero, the row is the previous record, and the time and the keys are the record's own.
+  Duration reach{};
 
   bool operator==(const DimensionJoin&) const = default;
 };
@@ -40,6 +44,10 @@ struct Attribute {
 
 inline bool is_attribute(const expr::Expr& value) { return value.is_call(expr::kAsOf); }
 bool has_attributes(const expr::Expr& value);
+bool is_of_previous(const expr::Expr& value);
+inline bool is_of_dimension(const expr::Expr& value) { return is_attribute(value) && !is_of_previous(value); }
+// That of the previous record in it, or zero.
+Duration reach_of(const expr::Expr& value);
 
 // As expr::for_each_node(), but for what is inside attributes.
 void for_each_outer_node(const expr::Expr& value, const std::function<void(const expr::Expr&)>& visit);

@@ -12,14 +12,6 @@ using partition::Change;
 using partition::ChangeHistory;
 using Cause = ChangedWindows::Cause;
 
-// The input that counts differently after a change of records or dimensions, or nothing if the view cannot
-// tell the difference. If a view's records come to depend on those of other times, the times are widened
-// here.
-std::optional<Change> effect_of(const Change& change, Dependencies dependencies) {
-  if (!change.reaches(dependencies.dimensions)) return std::nullopt;
-  return change;
-}
-
 void add_effects(std::span<const Change> changes, const View& view, std::vector<Change>& effects) {
   for (const Change& change : changes) {
     if (const std::optional<Change> effect = effect_of(change, Dependencies::of(view)))
@@ -61,7 +53,19 @@ std::vector<const ChangeHistory*> histories_of_saved_rows(const catalog::State& 
 
 }  // namespace
 
-Dependencies Dependencies::of(const View& view) { return {view.def->dimensions}; }
+Dependencies Dependencies::of(const View& view) { return {view.def->dimensions, view.def->reach}; }
+
+std::optional<Change> effect_of(const Change& change, Dependencies dependencies) {
+  if (!change.reaches(dependencies.dimensions)) return std::nullopt;
+  return with_reach(change, dependencies.reach);
+}
+
+Change with_reach(Change change, Duration reach) {
+  if (reach == 0us || change.dimension != 0) return change;
+  change.times = partition::reached_from(change.times, reach);
+  change.removes = true;
+  return change;
+}
 
 bool is_restated(TimeRange window, const partition::ClockState& marks, Dependencies dependencies) {
   const auto alters = [&](const Change& change) {
@@ -108,7 +112,7 @@ ChangedWindows changed_windows(const catalog::State& state, const View& view,
   partition::coalesce(effects);
   for (const Change& effect : effects) {
     // Only a stacked view's windows can be computed without their records.
-    const bool has_expired = view.is_stacked() && effect.times.begin < marks.cutoff;
+    const bool has_expired = view.is_stacked() && effect.times.begin < view.def->whole_from(marks.cutoff);
     add(changed, view, effect, changed.has_new_meaning || has_expired ? Cause::kUnlogged : Cause::kLogged,
         copy);
   }
@@ -127,7 +131,8 @@ ChangedWindows changed_windows(const catalog::State& state, const View& view,
   // A roll-up that is ahead of the clock shows a loss that the clock has yet to find. A stacked view's
   // windows before the cutoff stay, even if the loss has taken its source's.
   if (copy == Copy::kSaved && (changed.reopened_after || span.after > log.done))
-    add(changed, view, {{.begin = marks.cutoff}, kUsableTime.end, true}, Cause::kLoss, copy);
+    add(changed, view, {{.begin = view.def->whole_from(marks.cutoff)}, kUsableTime.end, true}, Cause::kLoss,
+        copy);
   return changed;
 }
 

@@ -14,10 +14,18 @@ struct View;
 struct Dependencies {
   static Dependencies of(const View& view);
 
-  bool empty() const { return dimensions.empty(); }
+  bool empty() const { return dimensions.empty() && reach == 0us; }
 
   std::span<const uint32_t> dimensions;  // Those that it joins.
+  Duration reach{};
 };
+
+// The input that counts differently after a change of records or dimensions, or nothing if the view cannot
+// tell the difference.
+std::optional<partition::Change> effect_of(const partition::Change& change, Dependencies dependencies);
+// The same for a change that it can tell. With a reach, a record that comes or goes replaces its successor's
+// row too.
+partition::Change with_reach(partition::Change change, Duration reach);
 
 // Whether any restatement has altered the final of `window`.
 bool is_restated(TimeRange window, const partition::ClockState& marks, Dependencies dependencies);

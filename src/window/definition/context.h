@@ -30,9 +30,17 @@ struct ViewMemory {
     return bytes <= room_bytes() / 8 || used_bytes + bytes <= room_bytes();
   }
 
+  // For each pane set's history. It shrinks as panes fill half of the limit, so the largest go first. Work in
+  // progress counts only once it fills the room: it may be recomputing windows whose history was dropped.
+  size_t history_bytes_max() const {
+    const size_t free_bytes = limit_bytes / 2 - std::min(pane_bytes, limit_bytes / 2);
+    return used_bytes > room_bytes() ? 0 : std::min(limit_bytes / 16, free_bytes / 2);
+  }
+
   const MemoryBudget& node;
   size_t limit_bytes = node.windows_bytes_max();
   size_t used_bytes = 0;
+  size_t pane_bytes = 0;  // The part of that which mergers and their followers hold.
   std::multiset<size_t> charges;
 };
 
@@ -83,18 +91,23 @@ struct Context {
 // Bytes counted against both the layer's budget and the node's. Use it only on the event loop.
 class Charge {
  public:
-  explicit Charge(const Context& context)
-      : view_memory_(context.memory),
+  enum class For : uint8_t { kWork, kPanes };
+
+  explicit Charge(const Context& context, For use = For::kWork)
+      : use_(use),
+        view_memory_(context.memory),
         entry_(view_memory_->charges.insert(0)),
         node_(context.runtime.memory()) {}
   Charge(const Charge&) = delete;
   ~Charge() {
     view_memory_->used_bytes -= *entry_;
+    if (use_ == For::kPanes) view_memory_->pane_bytes -= *entry_;
     view_memory_->charges.erase(entry_);
   }
 
   void set(size_t bytes) {
     view_memory_->used_bytes += bytes - *entry_;
+    if (use_ == For::kPanes) view_memory_->pane_bytes += bytes - *entry_;
     view_memory_->charges.erase(std::exchange(entry_, view_memory_->charges.insert(bytes)));
     node_.set(bytes);
   }
@@ -109,6 +122,7 @@ class Charge {
   }
 
  private:
+  For use_;
   std::shared_ptr<ViewMemory> view_memory_;
   std::multiset<size_t>::iterator entry_;
   MemoryCharge node_;

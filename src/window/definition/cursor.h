@@ -12,6 +12,7 @@ struct Cursor {
   // Throws kInvalidParameter.
   static Cursor parse(std::string_view whole);
   std::string to_string() const;
+  void note_failure(Timestamp end) { former_rows_through = std::max(former_rows_through, end); }
 
   uint32_t view = 0;                     // Its id.
   Timestamp through = kBeginningOfTime;  // The subscriber has the finals that end by this,
@@ -35,7 +36,8 @@ struct Cursor {
   bool chose_beginning = false;
 
   uint32_t replacement = 0;  // The view's, when the cursor was given.
-  // The subscriber's windows that end by this may be of a replaced query.
+  // The subscriber's windows that end by this may be of a replaced query. Under a policy they may also have
+  // failed. Either way, a change of rows that it does not see now can alter what it has.
   Timestamp former_rows_through = kBeginningOfTime;
   // Only 0.5.1 gave this out: the windows that end by it may have other edges than the view's.
   Timestamp old_edges_through = kBeginningOfTime;

@@ -1,5 +1,6 @@
 #include "window/definition/demands.h"
 
+#include "catalog/model/lakes.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
 #include "partition/clock/client.h"
@@ -10,12 +11,12 @@
 namespace millrace::window {
 namespace {
 
-// A plan that this release cannot read holds back as much as any could.
+// With its reach. A plan that this release cannot read holds back as much as any could.
 Duration window_size_of(const catalog::ViewDef& view) {
   try {
-    return window_of(view.plan).longest();
+    return window_of(view.plan).longest() + view.reach;
   } catch (const Error&) {
-    return WindowSpec::kSizeMax;
+    return WindowSpec::kSizeMax + view.reach;
   }
 }
 
@@ -29,12 +30,15 @@ std::optional<WindowSpec> spec_of(const catalog::ViewDef& view) {
   }
 }
 
-ViewWindows::Divide divider_of(const std::optional<WindowSpec>& spec) {
+ViewWindows::Divide divider_of(const std::optional<WindowSpec>& spec, Duration reach) {
   if (!spec) return nullptr;
   try {
-    return [windows = Windows(*spec)](Timestamp cutoff) {
-      return ViewWindows::Division{windows.last_starting_by(cutoff - 1us),
-                                   windows.first_starting_from(cutoff)};
+    return [windows = Windows(*spec), reach](Timestamp cutoff) {
+      const auto with_reach = [reach](TimeRange window) {
+        return TimeRange{window.begin - reach, window.end};
+      };
+      return ViewWindows::Division{with_reach(windows.last_starting_by(cutoff + reach - 1us)),
+                                   with_reach(windows.first_starting_from(cutoff + reach))};
     };
   } catch (const Error&) {
     return nullptr;
@@ -43,8 +47,32 @@ ViewWindows::Divide divider_of(const std::optional<WindowSpec>& spec) {
 
 void add_published(ViewWindows& windows, const catalog::PublicationDef& publication,
                    const catalog::ViewDef& view) {
-  if (ViewWindows::Divide divide = divider_of(spec_of(view)))
+  if (ViewWindows::Divide divide = divider_of(spec_of(view), view.reach))
     windows.of_publication[publication.id] = {std::move(divide), publication.from, publication.retained_from};
+}
+
+void add_published(ViewWindows& windows, const catalog::PublicationDef& publication,
+                   const catalog::Lake& lake) {
+  const auto divide = [period = lake.period](Timestamp cutoff) {
+    const Timestamp cut = floor_to(cutoff - 1us, period);
+    return ViewWindows::Division{{cut, cut + period}, {cut + period, cut + 2 * period}};
+  };
+  windows.of_publication[publication.id] = {divide, publication.from, publication.retained_from};
+}
+
+// A lake needs of the clock what a published view needs whose windows are its periods.
+void add_lake(partition::ViewDemands& demands, ViewWindows& windows,
+              const catalog::PublicationDef& publication, const catalog::Lake& lake) {
+  const std::string title = "publication " + publication.name;
+  add_published(windows, publication, lake);
+  windows.kinds.push_back({title, lake.period, windows.of_publication.at(publication.id).divide});
+  demands.publications.push_back(
+      {publication.id, publication.name, lake.period, publication.from, publication.hold_max});
+  if (publication.is_enabled)
+    windows.changes_due_within = std::min(windows.changes_due_within, lake.rewrite_every);
+  if (lake.period <= demands.window_size) return;
+  demands.longest_view = title;
+  demands.window_size = lake.period;
 }
 
 using Stacks = std::vector<partition::WindowEnds::Stack>;
@@ -109,8 +137,10 @@ class WindowSizes {
     const Entry* last = nullptr;
     for (const Entry& entry : longest_first_) {
       const auto& [table, negated_size, spec, name, id] = entry;
-      if (last == nullptr || std::get<0>(*last) != table || std::get<2>(*last) != spec)
-        of_table[table].kinds.push_back({name, -negated_size, divider_of(spec)});
+      if (last == nullptr || std::get<0>(*last) != table || std::get<1>(*last) != negated_size ||
+          std::get<2>(*last) != spec)
+        of_table[table].kinds.push_back({name, -negated_size, divider_of(spec, known_.find(id)->reach)});
+      if (negated_size == -1s && known_.find(id)->is_of_rows()) of_table[table].keeps_seconds_whole = true;
       last = &entry;
     }
     return of_table;
@@ -189,8 +219,10 @@ partition::WindowEnds window_ends_of(const catalog::State& state, partition::Tab
   ViewWindows windows;
   for (const auto& [name, publication] : state.publications) {
     const auto view = catalog::find(state.views, publication->view);
-    if (view->table == table && !catalog::rollup_under(state, *view))
+    if (view && view->table == table && !catalog::rollup_under(state, *view))
       add_published(windows, *publication, *view);
+    if (const auto lake = catalog::lake_of(*publication); lake && lake->table == table)
+      add_published(windows, *publication, *lake);
   }
   if (!windows.of_publication.empty()) ends.views = std::make_shared<ViewWindows>(std::move(windows));
   return ends;
@@ -218,12 +250,16 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
          .window_size = window_size_of(*view),
          .from = table->rollup->is_restored ? kBeginningOfTime : kEndOfTime,
          .meaning = table->rollup->meaning,
-         .needs_records = !catalog::rollup_under(state, *view)});
+         .needs_records = !catalog::rollup_under(state, *view),
+         .reach = view->reach});
     if (demands[view->table].rollups.back().needs_records)
-      windows[view->table].of_rollup[view->plan_id()] = divider_of(spec_of(*view));
+      windows[view->table].of_rollup[view->plan_id()] = divider_of(spec_of(*view), view->reach);
   }
   for (const auto& [name, publication] : state.publications) {
+    if (const auto lake = catalog::lake_of(*publication))
+      add_lake(demands[lake->table], windows[lake->table], *publication, *lake);
     const auto view = catalog::find(state.views, publication->view);
+    if (!view) continue;
     const Duration size = catalog::rollup_under(state, *view) ? 0s : window_size_of(*view);
     demands[view->table].publications.push_back(
         {publication->id, name, size, publication->from, publication->hold_max});

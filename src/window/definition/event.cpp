@@ -48,8 +48,9 @@ bool may_quote_a_record(const Error& error) {
 }
 
 bool may_see_records(const catalog::ReadRights& rights, const catalog::ViewDef& view) {
-  const auto may_read = [&](uint32_t table) { return rights.may_read(table); };
-  return may_read(view.table) && std::ranges::all_of(view.dimensions, may_read);
+  const auto may_read = [&](uint32_t table) { return rights.may_read_all(table); };
+  return !rights.is_restricted(view.id) && may_read(view.table) &&
+         std::ranges::all_of(view.dimensions, may_read);
 }
 
 Error without_records(const Error& error, const catalog::ViewDef& view) {

@@ -3,6 +3,7 @@
 
 #include "base/time.h"
 #include "catalog/model/state.h"
+#include "format/gzip.h"
 
 namespace millrace::catalog {
 class ReadRights;
@@ -72,6 +73,8 @@ struct Event {
 
   // All of the above as one line of JSON, newline included, if the subscription asked for it.
   Bytes json;
+  Since<8> since_8;
+  format::Deflated json_head;  // If it asked for that too, the line may begin here, and `json` be its rest.
 };
 
 // Its JSON, with `suffix` added to the cursor if that has one.

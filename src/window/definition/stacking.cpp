@@ -35,11 +35,12 @@ std::optional<Expr> unless_it_uses_bounds(std::optional<Expr> input, const ViewP
   return used.empty() || *used.rbegin() < plan.table_columns ? input : std::nullopt;
 }
 
-// Whether `value` is a dimension's key column that is matched with `key`. It is equal, but may be spelt
+// Whether `value` is a joined row's key column that is matched with `key`. It is equal, but may be spelt
 // otherwise.
 bool is_joined_on(const catalog::State& state, const Expr& value, const Expr& key) {
   if (!is_attribute(value)) return false;
   const Attribute attribute = Attribute::of(value);
+  if (is_of_previous(value)) return attribute.column == key.index;
   const partition::TablePtr dimension = catalog::find(state.tables, attribute.join.dimension);
   if (!dimension || attribute.type != key.type) return false;
   const auto place = static_cast<size_t>(std::ranges::find(dimension->hash_key, attribute.column) -
@@ -78,7 +79,7 @@ Timestamp saved_from(const Windows& windows, const partition::RollupMark& rollup
 }
 
 Timestamp input_cutoff(const Context& context, const View& view, const partition::ClockState& marks) {
-  if (!view.is_stacked()) return marks.cutoff;
+  if (!view.is_stacked()) return view.def->whole_from(marks.cutoff);
   const SharedView source = source_of(context, view);
   const Timestamp computed_from = input_cutoff(context, *source, marks);
   const partition::RollupMark* rollup = marks.rollups.of_view(source->def->plan_id());
@@ -161,11 +162,13 @@ SharedView groups_of_records(const Context& context, const View& view) {
     if (!key) return nullptr;
     plan.keys.push_back(std::move(*key));
   }
-  // A pane set hears of a dimension's changes only if it uses that dimension.
-  std::set<uint32_t> counted;
+  // A pane set hears of a dimension's changes only if it uses that dimension, and likewise of predecessors.
+  std::set<std::pair<uint32_t, Duration>> counted;
   for_each_input(lowest->plan, [&](const Expr& input) {
     expr::for_each_node(input, [&](const Expr& node) {
-      if (is_attribute(node) && counted.insert(Attribute::of(node).join.dimension).second)
+      if (!is_attribute(node)) return;
+      if (const DimensionJoin join = Attribute::of(node).join;
+          counted.emplace(join.dimension, join.reach).second)
         plan.states.push_back({expr::State::Kind::kCount, {node}});
     });
   });

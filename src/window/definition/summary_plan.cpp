@@ -73,6 +73,7 @@ Expr SummaryPlan::statistic(Statistic statistic, const Expr& column) {
 
 // The attribute gets a column of the summary rows, which joiner() fills.
 Expr SummaryPlan::joined(const Attribute& attribute) {
+  if (attribute.join.reach > 0us) return give_up(expr::null(attribute.type));
   const Expr start = statistic(Statistic::kCommon, time_);
   const bool follows_records = is_time(as_written(attribute.join.time));
   DimensionJoin join = attribute.join;

@@ -1,4 +1,4 @@
-// Lets a few tasks at a time go ahead, in the order in which they asked.
+// Lets a few tasks at a time go ahead, by their ranks and then in the order in which they asked.
 #pragma once
 
 #include <list>
@@ -16,15 +16,17 @@ class Turns {
   Turns(Runtime& runtime, size_t count) : runtime_(runtime), left_(count) {}
 
   // The turn lasts as long as the result.
-  Task<Turn> take() {
-    const auto place = queue_.emplace(queue_.end(), runtime_);
+  Task<Turn> take(int64_t rank = 0) {
+    auto next = queue_.end();
+    while (next != queue_.begin() && std::prev(next)->rank > rank) --next;
+    const auto place = queue_.emplace(next, rank, Future<>(runtime_));
     const std::shared_ptr<void> leave = on_release([this, place] {
       queue_.erase(place);
       admit();
     });
     while (place != queue_.begin() || left_ == 0) {
-      *place = Future<>(runtime_);
-      co_await *place;
+      place->woken = Future<>(runtime_);
+      co_await place->woken;
     }
     --left_;
     co_return on_release([this] {
@@ -36,13 +38,18 @@ class Turns {
   size_t waiting() const { return queue_.size(); }
 
  private:
+  struct Waiting {
+    int64_t rank;
+    Future<> woken;
+  };
+
   void admit() {
-    if (!queue_.empty() && left_ > 0) queue_.front().set();
+    if (!queue_.empty() && left_ > 0) queue_.front().woken.set();
   }
 
   Runtime& runtime_;
   size_t left_;
-  std::list<Future<>> queue_;
+  std::list<Waiting> queue_;
 };
 
 }  // namespace millrace::window

@@ -104,6 +104,7 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
 
   Buffer traits;
   encode(traits, table.id);
+  if (view.def->is_of_rows()) encode(traits, true);
   encode(traits, std::set(plan.keys.begin(), plan.keys.end()));
   // Fine panes would multiply the cells of views that don't need them, and most of all those of long windows.
   const int64_t grain = plan.window.grain().count();
@@ -114,6 +115,7 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
   // A leader that has heard of any one view of a set must trace the changes that matter to all of them.
   for (size_t place = 0; const partition::JoinSides sides : view.def->join_sides)
     encode(traits, std::pair(view.def->dimensions.at(place++), sides));
+  if (view.def->reach > 0us) encode(traits, std::pair(view.def->reach, true));
   // A record's error, or a long computation, must reach exactly the views that would meet it alone.
   std::set<expr::State> costly;
   for (const expr::State& state : plan.states) {
@@ -170,7 +172,7 @@ View::View(std::shared_ptr<const catalog::ViewDef> def_in, ViewPlan plan_in, con
 
 Duration View::restate_within() const {
   constexpr int kDefaultSlides = 360;
-  return plan.restate_within.value_or(kDefaultSlides * plan.window.slide);
+  return plan.restate_within.value_or(def->is_of_rows() ? 24h : kDefaultSlides * plan.window.slide);
 }
 
 Duration View::revise_every() const {

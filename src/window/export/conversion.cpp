@@ -17,7 +17,7 @@ Task<TimeRange> convert_some(const Context& context, feed::Client& feeds, Shared
     auto [windows, rest] = co_await reader.list(saved_in, ends, token.value_or(0));
     const partition::ClockState& marks = context.partitions.clock(view->table())->reading().marks;
     for (SavedWindow& window : std::exchange(windows, {})) {
-      if ((token && (window.forget_erased_values(marks) || !window.head.patches.empty())) ||
+      if ((token && (window.forget_erased_values(marks, view->def->reach) || !window.head.patches.empty())) ||
           window.record.is_old())
         windows.push_back(std::move(window));
     }

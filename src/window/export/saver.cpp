@@ -16,6 +16,7 @@
 #include "window/read/lost_windows.h"
 #include "window/read/patcher.h"
 #include "window/read/reader.h"
+#include "window/read/shard_answers.h"
 #include "window/read/subtotals.h"
 
 namespace millrace::window {
@@ -147,15 +148,18 @@ class Savers::Saver {
     }
   }
 
-  // Until a window has closed or changed. Progress without either is reported now and then.
+  // Until a window has closed or changed. Progress without either is reported now and then. That is also
+  // often enough to collect the changes for a batch that is not due yet.
   Task<> wait_for_work() {
     const Instant until = context_.runtime.now() + short_of_retention(kReportEvery);
+    uint32_t passed_over = 0;
     const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());
     const auto has_work = [&](const ClockState& marks) {
       const SavedWindows input = input_of(marks);
+      if (changes_ && batch_due_at_ > context_.runtime.now()) passed_over = input.restated;
       return marks.rollups.of_view(view_->def->plan_id()) != nullptr &&
              (closed_through(view_->windows, input.through) > saved_.through ||
-              input.restated > std::max(saved_.restated, changes_ ? changes_->through() : 0) ||
+              input.restated > std::max({saved_.restated, passed_over, changes_ ? changes_->through() : 0}) ||
               hold_.catalog_version() != context_.catalog.state()->version);
     };
     const auto watch_clock = [&]() -> Task<> {
@@ -268,19 +272,16 @@ class Savers::Saver {
       WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
       const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
       const Instant report_at = context_.runtime.now() + kReportEvery;
-      std::map<Timestamp, TimeRange> empty = edges_of_absences(view_->windows, ends, marks);
+      std::set<Timestamp> with_records;
       while (const SharedWindowVersion window_version = co_await reader->next_of_any_size()) {
         co_await writer.add(window_version, restated);
         note_written(*window_version);
-        empty.erase(window_version->result.window.end);
+        with_records.insert(window_version->result.window.end);
         if (context_.runtime.now() < report_at || reader->has_window_version()) continue;
         next.through = window_version->result.window.end;
         break;
       }
-      for (const auto& [end, window] : empty) {
-        if (end <= next.through)
-          co_await writer.add_head(head_number(restated), end, empty_head(window, Status::kFinal, marks));
-      }
+      co_await save_absences(writer, intersection(ends, {.end = next.through + 1us}), with_records, restated);
       co_await writer.finish(next.through);
       // An earlier try may have saved one that has been emptied since.
       const EndSet altered = changed_after(0, marks)
@@ -289,6 +290,20 @@ class Savers::Saver {
       if (!altered.empty()) co_await void_stale(altered.ranges(), marks, {restated, next.through});
     }
     co_await report(next);
+  }
+
+  // Saves the edges of absences among the windows that end in `ends` and were found empty.
+  Task<> save_absences(WindowWriter& writer, TimeRange ends, const std::set<Timestamp>& with_records,
+                       uint32_t restated) {
+    TimeRange empty = view_->windows.first_ending_after(ends.begin - 1us);
+    while (with_records.contains(empty.end)) empty = view_->windows.next(empty);
+    if (empty.end >= ends.end) co_return;
+    // A partition may have told the clock of a write just before it answered. See UnheardWrite.
+    const ClockState marks = (co_await partition::read_clock(context_.router, view_->table())).marks;
+    for (const auto& [end, window] : edges_of_absences(view_->windows, ends, marks)) {
+      if (!with_records.contains(end))
+        co_await writer.add_head(head_number(restated), end, empty_head(window, Status::kFinal, marks));
+    }
   }
 
   ChangedWindows changed_after(uint32_t restated, const ClockState& marks) const {
@@ -337,7 +352,7 @@ class Savers::Saver {
                               .restated = marks.restatements_done(),
                               .patience = kReviewEvery};
     try {
-      co_return (co_await read_shards(context_, request)).rest.has_value();
+      co_return (co_await read_shards(context_, request, ShardCombiner::For::kBranch)).rest.has_value();
     } catch (const Error& error) {
       note_if_unexpected(context_.runtime.metrics(), error,
                          {sqlstate::kUndefinedTable, sqlstate::kUnavailable});
@@ -385,6 +400,7 @@ class Savers::Saver {
     co_await keep_working();
 
     WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
+    writer.spare_frozen_windows();
     Patcher patcher(context_, view_, saved_in_, *changes_, marks, {Required{marks.seal(), restated}},
                     restated);
     if (view_->has_panes()) patcher.spare_held([&](TimeRange window) { return is_held(window, marks); });
@@ -441,6 +457,7 @@ class Savers::Saver {
   Task<> save_again(const EndSet& changed, const ClockState& marks, Timestamp through,
                     std::function<Task<>()> before_each, std::function<void()> before_waiting) {
     WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
+    writer.spare_frozen_windows();
     if (const EndSet ends = changed.within(whole({.end = through + 1us}, marks)); !ends.empty()) {
       const std::unique_ptr<WindowReader> reader = reader_of(ends.hull(), marks, std::move(before_waiting));
       reader->keep_to(ends);
@@ -464,12 +481,14 @@ class Savers::Saver {
                                      kUsableTime.begin, kUsableTime.end);
     Recomputation table(context_, view_, {});
     const std::optional<TimeRange> left = co_await table.find_records({kUsableTime.begin, due});
-    co_return intersection(ends, {.begin = first_whole_end(view_->windows, left ? left->begin : due)});
+    co_return intersection(
+        ends, {.begin = first_whole_end(view_->windows, view_->def->whole_from(left ? left->begin : due))});
   }
 
   // A loss or a deletion can leave a saved window with no records at all, which no reader then comes across.
   Task<> void_stale(std::span<const TimeRange> changed, const ClockState& marks, SavedWindows next) {
     WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
+    writer.spare_frozen_windows();
     SavedReader reader(context_, view_, false);
     for (const TimeRange range : changed) {
       for (TimeRange ends = whole(co_await surely_unexpired(range, marks), marks); !is_empty(ends);) {

@@ -47,7 +47,8 @@ std::optional<TimeRange> find_unheard_changes(const catalog::State& state, const
   const EndSet erased = changed_windows(state, view, marks, {restated, log.done}, Copy::kSaved)
                             .ends(ChangedWindows::kSavedRows)
                             .within(doubted);
-  std::optional<TimeRange> times = repeated_times(log, restated, {cutoff, marks.cutoff});
+  std::optional<TimeRange> times =
+      repeated_times(log, restated, {cutoff, view.def->whole_from(marks.cutoff)});
   if (!erased.empty() && !is_empty(view.windows.trimmed(erased.hull())))
     widen(times, view.windows.covered_by(erased.hull()));
   return times;

@@ -2,7 +2,11 @@
 
 #include <numeric>
 
+#include "catalog/model/stacked_views.h"
 #include "column/builder.h"
+#include "partition/clock/client.h"
+#include "window/definition/changed_windows.h"
+#include "window/definition/marks.h"
 #include "window/read/pages.h"
 #include "window/source/survey.h"
 
@@ -54,6 +58,11 @@ WindowWriter::WindowWriter(const Context& context, feed::Client& feeds, SharedVi
       charge_(context) {
   if (request_.table()->schema.size() < SavedColumn::kFirstOfRow + layout_.types().size())
     throw Error(sqlstate::kUnsupported, "its table has not been converted");
+}
+
+// One on a roll-up is computed from that one's saved windows, and so follows them.
+void WindowWriter::spare_frozen_windows() {
+  checks_cutoff_ = !catalog::rollup_under(*context_.catalog.state(), *view_->def);
 }
 
 Task<> WindowWriter::add(SharedWindowVersion window_version, uint32_t restated) {
@@ -133,12 +142,23 @@ Task<> WindowWriter::find_later_changes() {
   const Survey found =
       co_await survey_changes(context_, view_->table(), confirmed_for(*view_->def), after, kSurveyPatience);
   TimeRanges changed;
-  for (const partition::Change& change : found.changes) changed.add(change.times);
+  for (const partition::Change& change : found.changes)
+    changed.add(with_reach(change, view_->def->reach).times);
   for (auto& [number, end, head, may_count_more] : heads_) {
     if (!may_count_more) continue;
     if (changed.overlaps({head.window_start, end})) head.counted_through = found.restated + 1;
     if (!found.missing.empty()) head.counted_through = Head::kNoStates;
   }
+}
+
+// The leaders still give records that the cutoff has passed, and later changes with them. Only the clock can
+// tell that it had not passed when they were read, and only if it is asked afterwards.
+Task<> WindowWriter::check_cutoff() const {
+  if (!checks_cutoff_ || heads_.empty()) co_return;
+  const Timestamp cutoff = (co_await partition::read_clock(context_.router, view_->table())).marks.cutoff;
+  if (std::ranges::min(heads_ | std::views::transform(&WaitingHead::end)) <
+      first_whole_end(view_->windows, view_->def->whole_from(cutoff)))
+    throw Error(sqlstate::kUnavailable, "retention has passed a window that was being saved again");
 }
 
 Task<> WindowWriter::flush() {
@@ -148,6 +168,7 @@ Task<> WindowWriter::flush() {
   co_await write(std::exchange(rows_, {}));
   metrics["window_rows_saved_total"] += static_cast<int64_t>(rows);
   co_await find_later_changes();
+  co_await check_cutoff();
   for (WaitingHead& waiting : heads_) waiting.head.fencing_token = fencing_token_;
   const auto count = std::ssize(heads_);
   co_await write(std::exchange(heads_, {}));

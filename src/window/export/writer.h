@@ -25,6 +25,10 @@ class WindowWriter {
   WindowWriter(const Context& context, feed::Client& feeds, SharedView view, partition::TableId saved_in,
                std::optional<uint32_t> restated);
 
+  // For one that replaces saved windows. It then fails rather than replace one whose records have expired,
+  // since that must stay as it is.
+  void spare_frozen_windows();
+
   // Writes a closed window's rows. They count for nothing until the result is given to a head.
   Task<Head> add_rows(SharedWindowVersion window_version);
   // Likewise, for saved rows that are to be one of a head's patches.
@@ -51,6 +55,7 @@ class WindowWriter {
   Task<> add_part(const WindowResult& part, Head& head);
   Task<> add_waiting(size_t bytes);
   Task<> find_later_changes();
+  Task<> check_cutoff() const;
   Task<> flush();
   template <class Waiting>
   Task<> write(std::vector<Waiting> all);
@@ -65,6 +70,7 @@ class WindowWriter {
   std::vector<WaitingRows> rows_;
   std::vector<WaitingHead> heads_;
   size_t waiting_bytes_ = 0;
+  bool checks_cutoff_ = false;
   Charge charge_;
 };
 

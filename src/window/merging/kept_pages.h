@@ -13,15 +13,17 @@ class KeptPages {
   explicit KeptPages(const Context& context) : context_(context), charge_(context) {}
 
   // For each reader that is told of the window version. False if it has no pages.
-  bool keep(ViewId view, const SharedWindowVersion& window_version);
+  bool keep(ViewId view, Spread spread, const SharedWindowVersion& window_version);
   bool has(const ReadPage& request) const { return kept_.contains(key_of(request)); }
+  // Keeps the version that `request` is of, if the log has it. That is of the same spread.
+  void keep_from(const ResultLog& result_log, const ReadPage& request);
   // Throws kClockMoved unless it has the page.
-  Task<Bytes> read(const ReadPage& request);
+  Bytes read(const ReadPage& request);
   void trim();
 
  private:
-  // The view, the window's end, whether it is closed, and its basis.
-  using Key = std::tuple<ViewId, Timestamp, bool, Basis>;
+  // The view, the window's end, whether it is closed, its basis, and which part of it this is.
+  using Key = std::tuple<ViewId, Timestamp, bool, Basis, Spread>;
 
   struct Kept {
     SharedWindowVersion window_version;
@@ -30,6 +32,7 @@ class KeptPages {
   };
 
   static Key key_of(const ReadPage& request);
+  static Key key_of(ViewId view, Spread spread, const WindowVersion& window_version);
 
   const Context& context_;
   std::map<Key, Kept> kept_;

@@ -23,7 +23,9 @@ class LayoutKeeper {
   Task<std::optional<GetLayout::Answer>> answer(GetLayout request);
 
  private:
+  void note(Widenings widenings);
   Task<> plan();
+  void tell_replicas() const;
   Task<> log();
 
   const Context& context_;
@@ -35,6 +37,7 @@ class LayoutKeeper {
   std::shared_ptr<LayoutPlanner> planner_;
   CompiledViews::Known known_;
   std::set<ViewId> changed_;
+  Widenings widenings_;  // That the layout has yet to get.
   bool is_stopped_ = false;
   Instant planned_at_;
   Signal planned_;

@@ -1,5 +1,7 @@
 #include "window/merging/merged_panes.h"
 
+#include "window/definition/changed_windows.h"
+
 #include <xxhash.h>
 
 namespace millrace::window {
@@ -9,10 +11,11 @@ namespace {
 constexpr size_t kThinnedBytesMin = size_t{256} << 10;
 constexpr Duration kLatenessRememberedFor = 1h;
 
-// Where the panes end that followers copy. A slice or two cost less to read again after a failover than to
-// pack and copy all the time.
-Timestamp copied_through(const OpenPanes& current) {
-  return current.range.end - current.range.begin > kLivePaneMax ? current.range.end : current.range.begin;
+// Whether followers copy the open panes. Every slice that a successor lacks must be scanned again by the
+// leaders that took over in the same failure, when they have least time. Yet a slice or two cost less to read
+// again than to pack and copy all the time.
+bool are_copied(const OpenStatus& open) {
+  return open.pieces && open.pieces->back().range.end - open.current.range.begin > kLivePaneMax;
 }
 
 }  // namespace
@@ -30,12 +33,15 @@ Basis PaneSnapshot::basis_of(TimeRange window) const {
 
 AsOf PaneSnapshot::as_of(TimeRange window, const partition::ClockState& marks) const {
   const bool is_stale = changes.stale.overlaps(window);
-  const bool is_torn = (is_stale && lacks_rejoin) || mixes_dimensions(window);
+  const Duration reach = panes->set->reach;
+  // With a reach, other panes may have a record for a predecessor that a stale one lacks.
+  const bool is_torn = (is_stale && (lacks_rejoin || reach > 0us)) || mixes_dimensions(window);
   if (!can_change_shard && !joins_in_shards) return {.is_torn = is_torn};
   const bool is_open = window.end > sealed.end;
-  AsOf as_of{.restated = changes.restated};
+  AsOf as_of{.restated = changes.restated, .is_by_value = is_by_value};
   if (can_change_shard) {
-    as_of.open_series = is_open ? open.version_of(window).corrections : 0;
+    // A record's distinct values are in one part, and its other states are taken from another.
+    if (is_open) as_of.open_series = is_by_value ? open.cuts_of(window) : open.version_of(window).corrections;
     for (const auto& [partition, position] : changes.positions)
       as_of.counts += XXH3_64bits_withSeed(&position.count, sizeof position.count, partition);
   } else if (is_open) {
@@ -44,13 +50,15 @@ AsOf PaneSnapshot::as_of(TimeRange window, const partition::ClockState& marks) c
     as_of.counts = stamp.before_end;
   }
   const auto is_move = [&](const partition::Change& change) {
-    return change.removes && change.times.overlaps(window);
+    const partition::Change effect = with_reach(change, reach);
+    return effect.removes && effect.times.overlaps(window);
   };
   for (const partition::ChangeHistory::Entry& entry : marks.restatements.changes.entries) {
     if (entry.first <= changes.last && std::ranges::any_of(entry.changes, is_move))
       as_of.last_move = std::min(entry.last, changes.last);
   }
-  if (moved.overlaps(window)) as_of.last_move = changes.last;
+  // Each row is made of all the parts, so any change counts as a move.
+  if (moved.overlaps(window) || is_by_value) as_of.last_move = changes.last;
   as_of.is_torn = is_torn || (can_change_shard && is_stale && as_of.last_move > changes.restated);
   return as_of;
 }
@@ -59,12 +67,15 @@ bool PaneSnapshot::mixes_dimensions(TimeRange window) const {
   return window.end <= sealed.end ? stamp.has_several_versions() : open.version_of(window).is_torn;
 }
 
-PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had) const {
+bool PaneSnapshot::are_open_panes_copied() const { return are_copied(open); }
+
+PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had, bool with_open) const {
   PaneCopy copy{{{copied_from, sealed.end}, changes, thinned_before}};
-  const Timestamp through = std::max(sealed.end, copied_through(open.current));
-  if (through > sealed.end) copy.open = open.current;
-  copy.ids = ids_of(panes->within({copied_from, through}));
-  copy.panes = panes->packed(panes->within({copied_from, through}), had);
+  if (with_open && open.pieces) copy.pieces = *open.pieces;
+  const std::span<const SharedPane> all =
+      panes->within({copied_from, copy.pieces.empty() ? sealed.end : copy.pieces.back().range.end});
+  copy.ids = ids_of(all);
+  copy.panes = panes->packed(all, had);
   return copy;
 }
 
@@ -128,6 +139,11 @@ SharedPanes MergedPanes::take_in_changes(Edit& edit, bool& may_renumber) {
   const TimeRanges& stale = edit.status.changes.stale;
   std::erase_if(edit.deltas, [&](const PackedPane& pane) { return stale.overlaps(pane.range); });
   std::erase_if(edit.removals, [&](const Removal& removal) { return stale.overlaps(removal.stretch); });
+  // Another round's edit may have dropped some history since these were asked for. What is left of a stretch
+  // serves no window.
+  const auto is_gone = [this](TimeRange time) { return time.begin < holding_.sealed.begin; };
+  std::erase_if(edit.deltas, [&](const PackedPane& pane) { return is_gone(pane.range); });
+  std::erase_if(edit.removals, [&](const Removal& removal) { return is_gone(removal.stretch); });
 
   // Later panes are in no window that has closed, so no slider has summed them and no restater compares them.
   const Timestamp sealed = holding_.sealed.end;
@@ -160,7 +176,7 @@ SharedPanes MergedPanes::take_in_changes(Edit& edit, bool& may_renumber) {
   return unpatched;
 }
 
-MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_renumber) {
+MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_renumber, TimeRange awaited) {
   using enum Edit::Kind;
   const TimeRange before = holding_.sealed;
   invariant(edit.kind == kStart || (edit.dropped.begin >= before.end && edit.sealed.end >= before.end),
@@ -169,7 +185,10 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
   const bool has_published = edit.kind != kStart && edit.is_of_sealed_panes() && !holding_.awaits_rereading;
   TimeRange sealed = edit.sealed;
   if (edit.kind != kStart)
-    sealed.begin = std::max(sealed.begin, has_published ? history_from(spare_bytes) : before.begin);
+    sealed.begin =
+        std::max(sealed.begin,
+                 has_published ? std::max(before.begin, std::min(history_from(spare_bytes), awaited.begin))
+                               : before.begin);
   sealed.begin = std::min(sealed.begin, sealed.end);
 
   SharedPanes unpatched = take_in_changes(edit, may_renumber);
@@ -195,12 +214,12 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
     store_.compact({.begin = sealed.end}, {.only_like_sizes = true, .only_overlapping = true});
   }
   store_.erase({.end = sealed.begin});
-  const Timestamp edge = thinnable_once_sealed(*set_, before.end);
+  const Timestamp edge = std::min(thinnable_once_sealed(*set_, before.end), awaited.end);
   const bool wants_thinning =
       edit.kind == kSeal && set_->can_be_thinned() && is_worth_thinning(edge, spare_bytes);
   const bool thins = wants_thinning && edit.may_thin;
   if (thins) thin_before(edge);
-  store_.pack({.end = std::max(sealed.end, copied_through(edit.open.current))});
+  store_.pack({.end = are_copied(edit.open) ? edit.open.pieces->back().range.end : sealed.end});
   if (may_renumber || edit.kind == kStart) store_.collect_garbage();
 
   if (edit.is_of_sealed_panes()) static_cast<SealedStatus&>(holding_) = std::move(edit.status);
@@ -210,8 +229,9 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
   if (edit.kind == kStart && !holding_.changes.positions.empty() && !is_empty(sealed))
     note_lateness(std::max<Duration>(needed_once_sealed(*set_, sealed.end) - sealed.begin, 0us), sealed.end);
   if (edit.kind == kStart || has_published)
-    holding_.copied_from =
-        edit.kind == kStart ? sealed.begin : needed_once_sealed(*set_, before.end - lateness_);
+    holding_.copied_from = edit.kind == kStart
+                               ? sealed.begin
+                               : std::min(needed_once_sealed(*set_, before.end - lateness_), awaited.begin);
   holding_.copied_from = std::clamp(holding_.copied_from, sealed.begin, sealed.end);
   holding_.open = std::move(edit.open);
   holding_.refreshed_by = edit.refreshed_by;

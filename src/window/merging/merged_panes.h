@@ -15,8 +15,9 @@ struct PaneSnapshot : SealedStatus {
   AsOf as_of(TimeRange window, const partition::ClockState& marks) const;
   // Whether a window's panes may join several states of a dimension.
   bool mixes_dimensions(TimeRange window) const;
-  // For a replica that has the panes with those ids. Not for the event loop.
-  PaneCopy copy_without(std::span<const PaneId> had) const;
+  // For a replica that has the panes with those ids. No copy has the tail. Not for the event loop.
+  PaneCopy copy_without(std::span<const PaneId> had, bool with_open) const;
+  bool are_open_panes_copied() const;  // To followers.
   // A job on millions of groups takes so long that it must leave the urgent workers to other sets.
   Priority priority(Priority usual) const { return panes->keys.rows > 1'000'000 ? Priority::kScan : usual; }
 
@@ -31,6 +32,7 @@ struct PaneSnapshot : SealedStatus {
   bool is_newly_thinned = false;
   bool can_change_shard = false;  // Whether a record can.
   bool joins_in_shards = false;   // Whether the set joins a dimension, and has other shards.
+  bool is_by_value = false;       // As in Spread.
   uint32_t last_erasure = 0;      // Only for revisions. As in Edit::Revision.
 };
 
@@ -46,18 +48,22 @@ class MergedPanes {
   };
 
   // No other merger may give panes the ids from `first_id` on.
-  MergedPanes(SharedPaneSet set, PaneId first_id, bool can_change_shard = false, bool joins_in_shards = false)
+  MergedPanes(SharedPaneSet set, PaneId first_id, bool can_change_shard = false, bool joins_in_shards = false,
+              bool is_by_value = false)
       : set_(set), store_(std::move(set), first_id) {
     holding_.panes = store_.snapshot();
     holding_.can_change_shard = can_change_shard;
     holding_.joins_in_shards = joins_in_shards;
+    holding_.is_by_value = is_by_value;
   }
 
   const PaneSnapshot& holding() const { return holding_; }
   const PaneStore& store() const { return store_; }
   // Keeps as much history as `spare_bytes` holds, beyond what open windows need. Panes that take more
   // are thinned, if they can be. Groups keep their numbers unless it `may_renumber`, or the set starts anew.
-  Applied apply(Edit edit, size_t spare_bytes, bool may_renumber);
+  // Windows that lie no earlier than `awaited`, by both their edges, stay to be had here and from a copy.
+  Applied apply(Edit edit, size_t spare_bytes, bool may_renumber,
+                TimeRange awaited = {kEndOfTime, kEndOfTime});
 
  private:
   Timestamp history_from(size_t spare_bytes) const;

@@ -1,12 +1,12 @@
 // What a merger has of one pane set's time after its seal. It only keeps the books: each change returns the
 // time whose panes must be dropped for it.
 //
-//        seal                                    end()
-//          │ current │ slice │ slice │ tail
+//        seal                               end()
+//          │ piece │ piece │ piece │ tail
 //
-// The *current* panes stand at the same cut as the sealed ones. A *slice* has been read since, at a cut of
-// its own, and the next delta makes it current. The *tail* is all later time. No delta reaches it, so it
-// serves only revisions and reads, and slices replace it.
+// Each *piece* stands at a cut of its own. A slice makes one, and a delta brings some to a later cut, which
+// joins them. The *tail* is all later time. No delta reaches it, so it serves only revisions and reads, and
+// slices replace it.
 #pragma once
 
 #include "partition/clock/reading.h"
@@ -18,8 +18,13 @@ namespace millrace::window {
 inline constexpr Duration kReadStep = 5s;
 
 // How far mergers read ahead of the seal. A record that comes behind the read mark is logged twice, and one
-// that lies beyond it may be read twice. So it follows the slowest feed that keeps up, a little behind.
-Timestamp read_mark_of(const partition::ClockReading& clock, Duration lateness);
+// that lies beyond it may be read twice.
+struct ReadMarks {
+  static ReadMarks of(const partition::ClockReading& clock, Duration lateness);
+
+  Timestamp usual = kBeginningOfTime;    // It follows the slowest feed that keeps up, a little behind.
+  Timestamp slowest = kBeginningOfTime;  // Likewise, but the slowest of all.
+};
 
 // Which corrections some open panes have, and which state of the dimensions they join.
 struct OpenVersion {
@@ -33,45 +38,63 @@ struct OpenVersion {
   bool is_torn = true;  // They join several states, or nobody knows which.
 };
 
+// Where some panes come from.
+struct OpenSource {
+  Cut cut;
+  OpenVersion version;
+  uint32_t restated = 0;  // They have every change through this restatement.
+};
+
+struct OpenPiece {
+  TimeRange range;
+  OpenSource source;
+};
+
 // What a set's open panes are good for.
 struct OpenStatus {
   // That of all the panes of an open window.
   OpenVersion version_of(TimeRange window) const;
+  // A digest of the cuts at which those panes stand. Shards that agree on it have the very same records.
+  uint64_t cuts_of(TimeRange window) const;
 
+  // The first piece. It begins at the seal.
   OpenPanes current{{kBeginningOfTime, kBeginningOfTime}};
-  std::vector<std::pair<TimeRange, OpenVersion>> versions;  // In order. The first is of sealed time too.
+  std::vector<std::pair<TimeRange, OpenVersion>> versions;  // In order, with sealed time.
+  // All that OpenTime knows but the tail: first the sealed time, and then each piece. It may be null.
+  std::shared_ptr<const std::vector<OpenPiece>> pieces;
+  std::shared_ptr<const OpenPiece> tail;  // Null if there is none.
 };
 
 class OpenTime {
  public:
-  // Where some panes come from.
-  struct Source {
-    Cut cut;
-    OpenVersion version;
-    uint32_t restated = 0;  // They have every change through this restatement.
-  };
+  using Source = OpenSource;
 
   static constexpr TimeRange kNothing{kEndOfTime, kEndOfTime};
 
-  // `current` begins at the seal, and may be empty.
-  explicit OpenTime(OpenPanes current);
+  explicit OpenTime(Timestamp seal) : sealed_{{.end = seal}} {}
+  // As in OpenStatus.
+  explicit OpenTime(std::span<const OpenPiece> pieces)
+      : sealed_(pieces.front()), pieces_(pieces.begin() + 1, pieces.end()) {}
 
-  Timestamp end() const { return slices_.empty() ? current_.range.end : slices_.back().range.end; }
-  bool has_slices() const { return !slices_.empty(); }
-  // Whether the slices have the same corrections as the panes before them.
+  Timestamp end() const { return (pieces_.empty() ? sealed_ : pieces_.back()).range.end; }
+  // Whether all the pieces stand at the cut of the sealed panes.
+  bool has_one_cut() const;
+  // Whether they have the same corrections as those.
   bool has_one_version() const;
   bool has_tail() const { return tail_.has_value(); }
-  bool has_panes() const { return end() > current_.range.begin || has_tail(); }
-  // The least restatement that the slices and the tail have.
+  bool has_panes() const { return !pieces_.empty() || has_tail(); }
+  // The least restatement that the pieces and the tail have.
   uint32_t restated() const;
   OpenStatus status() const;
 
-  // All but the tail.
-  std::vector<OpenPanes> held() const;
+  // What the pieces have of that time.
+  std::vector<OpenPanes> held(TimeRange time = {}) const;
   TailWanted wanted_tail() const { return {end(), tail_ ? tail_->source.cut : Cut()}; }
 
   // The panes up to `through` now stand at one cut, and are sealed up to `seal`.
   TimeRange bring_up(const PaneSet& set, Timestamp seal, Timestamp through, Source source);
+  // Those of `time`, which pieces have, now stand at another cut.
+  void bring_up(TimeRange time, Source source);
   // It begins at end().
   TimeRange add_slice(const PaneSet& set, Timestamp through, Source source);
   // With the answer to wanted_tail(), which `is_whole` or else adds to the last. It may lack some partitions.
@@ -80,15 +103,13 @@ class OpenTime {
   TimeRange drop_from(Timestamp time);
 
  private:
-  struct Part {
-    TimeRange range;
-    Source source;
-  };
+  using Part = OpenPiece;
 
+  std::vector<Part> pieces_within(TimeRange time) const;
   TimeRange shorten_tail(const PaneSet& set, Timestamp begin_before);
 
-  Part current_;
-  std::vector<Part> slices_;
+  Part sealed_;
+  std::vector<Part> pieces_;  // None is empty.
   std::optional<Part> tail_;
 };
 

@@ -69,7 +69,8 @@ std::string PaneFiles::directory_of(partition::TableId table, Shard shard) {
 PaneFiles::PaneFiles(Disk& disk, std::string directory) : disk_(&disk), directory_(std::move(directory)) {
   try {
     if (const std::optional<Bytes> bytes = read_document(disk, path_of(kManifest), kPaneFormat))
-      manifest_ = from_bytes<Manifest>(*bytes);
+      manifest_ = bytes->view().starts_with(kLayoutMark) ? from_stored<Manifest>(*bytes)
+                                                         : from_bytes<Manifest>(*bytes);
   } catch (const Error& error) {
     spdlog::warn("cached panes will be computed again: {}", error.message());
   }
@@ -119,7 +120,7 @@ PaneFiles::Manifest PaneFiles::worth_keeping(std::span<const SealedPanes> sets,
   Manifest kept{.last_file = manifest_.last_file};
   std::map<uint64_t, uint64_t> used_bytes;
   for (const SealedPanes& sealed_set : sets) {
-    const PaneSetId id = sealed_set.set()->id;
+    const PaneSetId id = sealed_set.key();
     Set& set = kept.sets[id] = {sealed_set.state()};
     if (manifest_.sets.contains(id) && !damaged.contains(id)) set.sections = manifest_.sets.at(id).sections;
     for (Section& section : set.sections) {
@@ -151,7 +152,7 @@ PaneFiles PaneFiles::save(std::span<const SealedPanes> sets, const std::set<Pane
   next.manifest_ = worth_keeping(sets, damaged, names);
   Writer writer(next);
   for (const SealedPanes& sealed_set : sets) {
-    std::vector<Section>& sections = next.manifest_.sets.at(sealed_set.set()->id).sections;
+    std::vector<Section>& sections = next.manifest_.sets.at(sealed_set.key()).sections;
     std::vector<PaneId> saved;
     for (const Section& section : sections) std::ranges::copy(section.ids, std::back_inserter(saved));
     while (saved.size() < sealed_set.panes().size()) {
@@ -161,7 +162,10 @@ PaneFiles PaneFiles::save(std::span<const SealedPanes> sets, const std::set<Pane
     }
   }
   writer.flush();
-  const Bytes manifest = to_bytes(next.manifest_);
+  Bytes manifest = to_stored(next.manifest_);
+  // 0.5.1 reads only a manifest that names no layout. Layouts 6 and 7 have the same fields for it.
+  if (const Reader in = stored_reader(manifest); in.layout() == kOldestLayout)
+    manifest = Reader(in).bytes(in.remaining());
   require_room(*disk_, manifest.size(), kFreeBytesToSave);
   write_document(*disk_, path_of(kManifest), kPaneFormat, manifest.view());
 

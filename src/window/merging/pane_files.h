@@ -27,7 +27,7 @@ class PaneFiles {
 
   PaneFiles(Disk& disk, std::string directory);
 
-  size_t set_count() const { return manifest_.sets.size(); }
+  auto sets() const { return std::views::keys(manifest_.sets); }
   // Nothing if it lacks the set. It does no I/O.
   std::optional<Reach> reach_of(PaneSetId set) const;
   // Whether the set's panes there begin before `time`. It does no I/O.

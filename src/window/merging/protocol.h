@@ -5,6 +5,7 @@
 #include "window/definition/shard.h"
 #include "window/merging/sealed_panes.h"
 #include "window/results/result_log.h"
+#include "window/sharing/layout.h"
 
 namespace millrace::window {
 
@@ -12,6 +13,8 @@ namespace millrace::window {
 inline constexpr Duration kWaitMax = 2s;
 // A follower lists all its views at least this often, which renews its interest in them.
 inline constexpr Duration kListedEvery = 1s;
+// A subscriber that is further behind than this, in event time, has nothing kept for it.
+inline constexpr Duration kAwaitedSpanMax = 5min;
 // Silence ends a call long before this.
 inline constexpr Duration kAnswerTimeMax = 10min;
 
@@ -65,6 +68,8 @@ struct ReadWindows {
     // The ends that are left. Nothing unless `held` includes the first window asked for.
     std::optional<TimeRange> rest;
     std::vector<SharedWindowVersion> window_versions;  // In the order asked for.
+    Since<8> since_8;
+    Spread spread;  // A shard that is not among those says nothing else.
   };
 
   using Reply = partition::FromRole<Answer>;
@@ -85,6 +90,9 @@ struct ReadWindows {
   bool shows_states = false;  // See View.
   Since<7> since_7;
   bool together = false;  // The shards' last answers did not agree. See PullTerms.
+  Since<8> since_8;
+  bool awaits_panes =
+      false;  // The reader would rather wait for a set that is behind or stuck than read the table.
 };
 
 // One page of a merger's piece of a large window. It is refused with kClockMoved if that is no longer to be
@@ -99,6 +107,8 @@ struct ReadPage {
   bool is_closed;
   Basis basis;  // The piece's.
   uint32_t page;
+  Since<8> since_8;
+  Spread spread;  // The piece's.
 };
 
 // The table's pane sets, from the merger of its first shard.
@@ -117,6 +127,15 @@ struct GetLayout {
   // Those of the last answer.
   uint64_t tenure = 0;
   uint64_t version = 0;
+  Since<8> since_8;
+  Widenings widenings;  // To be made first.
+};
+
+// Has a node's replicas ask for it now, since some sets have been widened.
+struct LayoutChanged {
+  static constexpr std::string_view kName = "window.layout_changed";
+
+  partition::TableId table;
 };
 
 // The sealed panes that the caller's sealed sets lack, from any replica.
@@ -126,7 +145,11 @@ struct CopyPanes {
 
   partition::TableId table;
   Shard shard;
-  std::map<PaneSetId, PanesHad> sets;
+  std::map<PaneSetId, PanesHad> sets;  // By key_of() their part, for that shard.
+  Since<8> since_8;
+  // They are for parts that have been divided anew. A merger then gives its open panes too, or each of those
+  // would have the leaders bring every open slice up to date for it alone.
+  bool is_for_heirs = false;
 };
 
 // From a node whose pane sets need more processors than it has, every second while that lasts.
@@ -154,6 +177,8 @@ struct DescribeShard {
     Duration processor_time{};
     uint64_t memory_bytes = 0;
     std::string suspended_for;  // "memory", "processors", or empty.
+    Since<8> since_8;
+    Spread spread;  // A shard outside it tells nothing else.
   };
 
   struct Answer {

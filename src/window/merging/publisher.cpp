@@ -1,8 +1,10 @@
 #include "window/merging/publisher.h"
 
+#include "base/finalized.h"
 #include "base/stoppable.h"
 #include "window/definition/marks.h"
 #include "window/merging/slow_view.h"
+#include "window/panes/one_window.h"
 #include "window/panes/sweep.h"
 
 namespace millrace::window {
@@ -11,8 +13,12 @@ namespace {
 // A pane set with very many groups revises fewer windows.
 constexpr size_t kRevisedGroupsMax = 2 << 20;
 constexpr size_t kRevisedWindowsMin = 5;
-// To find a revision too large costs as much as a final does.
-constexpr Duration kTooLargeFor = 1min;
+// Of the windows whose revisions come in pages, the one at each such step of event time is revised. It is
+// revised again if that stays the same. With the waits for a slice and for a final, either takes under 30 s.
+constexpr Duration kPagedStep = 15s;
+constexpr Duration kPagedAgainAfter = 18s;
+constexpr Duration kPagedRestMin = 5s;
+constexpr Duration kPagedKnownFor = 1min;
 // A backlog of small finals is published many at a time, since every step on their way costs more than they
 // do.
 constexpr size_t kStepWindowsMax = 16;
@@ -89,6 +95,18 @@ bool pass_over(ResultLog& result_log, const Windows& windows, const partition::C
   result_log.narrow_cover({.exact_after = restated});
   result_log.restate(restated);
   return true;
+}
+
+std::optional<Timestamp> Publisher::Paged::due(const Windows& windows, const std::set<Timestamp>& ends,
+                                               Timestamp event_time, Instant now) const {
+  const Timestamp last =
+      windows.first_ending_after(floor_to(std::max(event_time, kUsableTime.begin), kPagedStep)).end;
+  std::optional<Timestamp> chosen;
+  for (const Timestamp end : ends) {
+    if (starts.contains(windows.last_ending_by(end).begin) && (!chosen || end <= last)) chosen = end;
+  }
+  return now - revised_at >= (chosen == revised_end ? kPagedAgainAfter : kPagedRestMin) ? chosen
+                                                                                        : std::nullopt;
 }
 
 Publisher::Publisher(const Context& context, ResultLogSet& log_set, size_t piece_bytes_max,
@@ -190,7 +208,8 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
     const Timestamp last = waiting.size() == those_before(closed).size() ? closed : first->end;
     const auto assemble = [track, holding, panes = holding.panes, windows,
                            ends = TimeRange{first->end, last + 1us}, marks, bindings = bindings_of(waiting),
-                           bytes_max = piece_bytes_max_, shared = dear_results()] mutable {
+                           paging = Paging{piece_bytes_max_, context_.tuning.page_rows},
+                           shared = dear_results()] mutable {
       std::vector<SharedWindowVersion> window_versions;  // Null for a view that is slow.
       std::set<size_t> failed;
       for (size_t count = 0, groups = 0; count < kStepWindowsMax && groups < kStepGroupsMax; ++count) {
@@ -198,11 +217,10 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
         if (!window) break;
         WindowResult label{*window};
         annotate(label, marks, {});
-        track->slider.move_to(*panes, *window);
         const Basis basis = holding.basis_of(*window);
         const AsOf as_of = holding.as_of(*window, marks);
-        for (std::optional<WindowResult>& result :
-             track->finals.assemble(*panes, track->slider, *window, label.status, bindings, shared.get())) {
+        for (std::optional<WindowResult>& result : assemble_window(
+                 track->finals, track->slider, *panes, *window, label.status, bindings, shared.get())) {
           SharedWindowVersion& window_version = window_versions.emplace_back();
           if (!result) continue;
           if (result->error) failed.insert(window_versions.size() - 1);
@@ -210,7 +228,7 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
           const View& view = *bindings[(window_versions.size() - 1) % bindings.size()]->view;
           if (const auto more = Dependencies::of(view); !more.empty()) annotate(*result, marks, more);
           groups += result->rows.rows;
-          window_version = encoded(std::move(*result), basis, bytes_max, as_of);
+          window_version = encoded(std::move(*result), basis, paging, as_of);
         }
         groups += panes->keys.rows;
         ends.begin = window->end + 1us;
@@ -267,7 +285,9 @@ Task<std::vector<Publisher::Revision>> Publisher::prepare(const PaneSet& set, st
 Task<std::set<ViewId>> Publisher::revise(PaneSnapshot holding, Timestamp event_time, bool is_whole,
                                          std::vector<Revision> revisions) {
   std::vector<std::pair<const Served*, SharedWindowVersion>> window_versions;
-  std::erase_if(too_large_, [this](const auto& one) { return one.second.until <= context_.runtime.now(); });
+  std::erase_if(paged_, [this](const auto& one) {
+    return one.second.revised_at + kPagedKnownFor <= context_.runtime.now();
+  });
   for (Revision& revision : revisions) {
     co_await revise(holding, event_time, is_whole, revision, window_versions);
     revision.ahead = nullptr;
@@ -275,7 +295,7 @@ Task<std::set<ViewId>> Publisher::revise(PaneSnapshot holding, Timestamp event_t
   std::set<ViewId> changed;
   for (const Revision& revision : revisions) {
     for (const Served& view : revision.views) {
-      if (too_large_.contains(view_of(view).id())) changed.insert(view_of(view).id());
+      if (paged_.contains(view_of(view).id())) changed.insert(view_of(view).id());
       if (!is_slow(view_of(view).id())) continue;
       set_aside(view).revise(view, holding, event_time, is_whole);
       changed.insert(view_of(view).id());
@@ -283,7 +303,9 @@ Task<std::set<ViewId>> Publisher::revise(PaneSnapshot holding, Timestamp event_t
   }
   for (auto& [view, window_version] : window_versions) {
     changed.insert(view_of(*view).id());
-    if (!window_version->is_paged()) view->outlet->result_log.revise(std::move(window_version));
+    // 0.5.1 would take it for a window without rows.
+    if (!window_version->is_paged() || is_finalized())
+      view->outlet->result_log.revise(std::move(window_version));
   }
   if (!changed.empty()) log_set_.announce();
   co_return changed;
@@ -297,7 +319,9 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
                        windows.first_ending_after(event_time).end + 1us};
   const std::shared_ptr<partition::ClockFollower> clock =
       context_.partitions.clock(holding.panes->set->def.table);
-  for (const Timestamp end : choose_revised(*holding.panes, ends, revision.views)) {
+  const std::set<Timestamp> chosen = choose_revised(*holding.panes, ends, revision.views);
+  const Instant now = context_.runtime.now();
+  for (const Timestamp end : chosen) {
     const TimeRange window = windows.last_ending_by(end);
     // A stale pane may have a changed record's new values beside its old ones.
     if (holding.changes.stale.overlaps(window) || holding.mixes_dimensions(window)) continue;
@@ -313,20 +337,21 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
               !stands_for(last->second->pieces[0].as_of, as_of));
     });
     std::erase_if(stale, [&](const Served* view) {
-      const auto large = too_large_.find(view_of(*view).id());
-      return (large != too_large_.end() && large->second.starts.contains(window.begin)) ||
+      const auto paged = paged_.find(view_of(*view).id());
+      return (paged != paged_.end() && paged->second.starts.contains(window.begin) &&
+              (!is_finalized() || paged->second.due(windows, chosen, event_time, now) != end)) ||
              is_slow(view_of(*view).id());
     });
     if (stale.empty()) continue;
     std::vector<SharedWindowVersion> made = co_await compute(
         holding, Priority::kRevision,
         [track = revision.track, ahead = revision.ahead, panes = holding.panes, window, basis, as_of,
-         bindings = bindings_of(stale), bytes_max = piece_bytes_max_, shared = dear_results()] {
-          ahead->move_to(*panes, window);
+         bindings = bindings_of(stale), paging = Paging{piece_bytes_max_, context_.tuning.page_rows},
+         shared = dear_results()] {
           std::vector<SharedWindowVersion> made;
-          for (std::optional<WindowResult>& result : track->revisions.assemble(
-                   *panes, *ahead, window, Status::kProvisional, bindings, shared.get()))
-            made.push_back(result ? encoded(std::move(*result), basis, bytes_max, as_of) : nullptr);
+          for (std::optional<WindowResult>& result : assemble_window(
+                   track->revisions, *ahead, *panes, window, Status::kProvisional, bindings, shared.get()))
+            made.push_back(result ? encoded(std::move(*result), basis, paging, as_of) : nullptr);
           track->revisions_bytes = track->revisions.memory_bytes();
           return made;
         });
@@ -335,12 +360,12 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
         set_aside(*stale[i]);
         continue;
       }
+      const ViewId id = view_of(*stale[i]).id();
       if (made[i]->is_paged()) {
         const TimeRange starts{window.begin, window.end - (window.end - window.begin) / 2};
-        const TooLarge found{starts, context_.runtime.now() + kTooLargeFor};
-        TooLarge& all = too_large_.try_emplace(view_of(*stale[i]).id(), found).first->second;
-        all.starts = hull(all.starts, starts);
-        ++context_.runtime.metrics()["window_revisions_paused_total"];
+        paged_[id] = {paged_.contains(id) ? hull(paged_[id].starts, starts) : starts, end, now};
+      } else if (paged_.contains(id) && paged_[id].starts.contains(window.begin)) {
+        paged_.erase(id);
       }
       window_versions.emplace_back(stale[i], std::move(made[i]));
     }

@@ -66,10 +66,16 @@ class Publisher {
     std::atomic<size_t> revisions_bytes = 0;
   };
 
-  // A view's windows that are mostly the same time as one which was too large to be sent as a revision.
-  struct TooLarge {
+  // A view's windows that are mostly the same time as one whose revision came in pages. Such a revision costs
+  // as much as a final, so they take turns, which every shard gives out alike.
+  struct Paged {
+    // The one of `ends` whose turn it is, if any.
+    std::optional<Timestamp> due(const Windows& windows, const std::set<Timestamp>& ends,
+                                 Timestamp event_time, Instant now) const;
+
     TimeRange starts;
-    Instant until;
+    Timestamp revised_end;
+    Instant revised_at;
   };
 
   std::shared_ptr<Track> track_for(const PaneSet& set, std::span<const Served> views);
@@ -91,7 +97,7 @@ class Publisher {
   For audience_;
   std::map<WindowSpec, std::shared_ptr<Track>> tracks_;
   std::map<ViewId, std::unique_ptr<SlowView>> slow_;
-  std::map<ViewId, TooLarge> too_large_;
+  std::map<ViewId, Paged> paged_;
 };
 
 }  // namespace millrace::window

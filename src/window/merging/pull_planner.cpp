@@ -19,6 +19,11 @@ constexpr int kRestPerLargeRound = 3;
 // each round takes in.
 constexpr Duration kRestatingRestPerSet = 10ms;
 constexpr Duration kRestatingRestMax = 5s;
+// The clock spaces its restatements, but an erasure has it issue one at once. On a busy table each would have
+// all other changes patched in and compared too, so such ones wait for a round moment. All shards must take
+// the same ones, or their pieces could not be joined.
+constexpr Duration kHurriedStep = 5s;
+constexpr Duration kHurriedRestMin = 500ms;
 // A final waits this long for a refresh that is under way, and then takes the update over from it.
 constexpr Duration kRefreshHeadStart = 200ms;
 constexpr Duration kRetryDelay = 200ms;
@@ -63,14 +68,6 @@ ChangesHeld changes_from_now(const partition::ClockState& marks) {
   return {last_loss(done, marks), done, done};
 }
 
-// Forgets what the answer has of open time from `time` on.
-void leave_out_from(Timestamp time, PanesFound& found) {
-  const auto is_later = [time](const PackedPane& pane) { return pane.range.begin >= time; };
-  std::erase_if(found.panes, is_later);
-  std::erase_if(found.changes.deltas, is_later);
-  std::erase_if(found.changes.removals, [time](const Removal& one) { return one.stretch.begin >= time; });
-}
-
 }  // namespace
 
 Instant Cadence::after(Instant start, Duration wait, Duration step) const {
@@ -112,8 +109,12 @@ Timestamp PullPlanner::Progress::sealable_under(Timestamp watermark) const {
 
 Pull::Set PullPlanner::Progress::empty_request() const {
   const TimeRange none{sealed_through, sealed_through};
-  return {
-      .set = set, .range = none, .is_unprivileged = is_unprivileged, .held = {none}, .open = OpenWanted()};
+  return {.set = set,
+          .range = none,
+          .is_unprivileged = is_unprivileged,
+          .held = {none},
+          .open = OpenWanted(),
+          .part = part};
 }
 
 Edit PullPlanner::Progress::finish(Edit edit, TimeRange dropped) {
@@ -122,15 +123,20 @@ Edit PullPlanner::Progress::finish(Edit edit, TimeRange dropped) {
     if (std::exchange(refreshed_by, {}) != RoundId()) refreshes.forget();
     // A tail that is on its way may have a pane across the new beginning, or add to one that is gone.
     if (dropped.end == kEndOfTime) refreshing = {};
+    if (dropped.begin < straggling_through) straggling = {};
   }
   edit.open = open.status();
   edit.refreshed_by = refreshed_by;
   return edit;
 }
 
-void PullPlanner::add(SharedPaneSet set) {
+void PullPlanner::add(SharedPaneSet set, std::optional<Shard> part) {
   const PaneSetId id = set->id;
-  sets_.emplace(id, Progress{.set = std::move(set)});
+  // A straggler would change a successor in another slice, which stands at another cut.
+  const Instant slices_from = set->reach > 0us ? Instant::max() : Instant();
+  sets_.emplace(id, Progress{.set = std::move(set),
+                             .part = part == shard_ ? std::nullopt : part,
+                             .slices_from = slices_from});
 }
 
 Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
@@ -140,12 +146,20 @@ Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
   if (sealed.state.range.end == kBeginningOfTime) sealed.state.changes = changes_from_now(marks);
   progress.started_at = moment.now;
   // So a successor adds no tails to the leaders' work before its first slice tells how busy they are.
-  if (const TimeRange range = sealed.state.range; moment.read_mark != kBeginningOfTime && !is_empty(range))
-    note_records(progress, sealed.panes, range);
+  if (const TimeRange range = sealed.state.range;
+      moment.read_marks.usual != kBeginningOfTime && !is_empty(range))
+    note_records(progress, sealed.panes, 0, range);
   const bool has_panes = !is_empty(sealed.state.range);
   Edit edit = start(progress, std::move(sealed), marks.seal());
   progress.is_taken_over = has_panes && progress.phase == Phase::kCatchingUp;
   return edit;
+}
+
+void PullPlanner::set_demand(PaneSetId id, Demand demand) {
+  Progress& progress = sets_.at(id);
+  // Its rest may be the long one of a set whose changes nobody waited for.
+  if (demand.wants_changes && !progress.demand.wants_changes) progress.restates_from = {};
+  progress.demand = demand;
 }
 
 void PullPlanner::refresh_now() {
@@ -183,10 +197,10 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
     progress.stamp.versions = DimensionStamp::kSeveralVersions;
   if (progress.changes.last > progress.changes.restated) progress.moved.add(range);
   progress.stretches = Stretches(*progress.set);
-  progress.updating = {};
+  progress.updating = progress.straggling = {};
   progress.reading.clear();
   progress.is_taken_over = false;
-  progress.open = OpenTime(std::move(sealed.open).value_or(OpenPanes{{range.end, range.end}}));
+  progress.open = sealed.pieces.empty() ? OpenTime(range.end) : OpenTime(sealed.pieces);
   return progress.finish({.set = progress.set->id,
                           .kind = Edit::Kind::kStart,
                           .sealed = range,
@@ -201,7 +215,7 @@ void PullPlanner::follow_pause(Progress& progress, Instant now) {
     if (progress.phase == Phase::kPaused) progress.phase = Phase::kCatchingUp;
   } else if (progress.phase != Phase::kPaused && progress.sealed_through != kBeginningOfTime) {
     progress.phase = Phase::kPaused;
-    progress.updating = progress.refreshing = {};
+    progress.updating = progress.straggling = progress.refreshing = {};
     progress.reading.clear();
     progress.is_taken_over = false;
   }
@@ -217,7 +231,8 @@ Edit PullPlanner::suspend(Progress& progress, Instant now) {
 
 // Seals then read their own time, and readers compute open windows from the records.
 Edit PullPlanner::crowd(Progress& progress, Instant now) {
-  progress.slices_from = progress.tails_from = now + kSuspension;
+  progress.tails_from = now + kSuspension;
+  progress.slices_from = std::max(progress.slices_from, progress.tails_from);
   progress.reading.clear();
   if (progress.open.end() > progress.sealed_through) progress.updating = {};
   return progress.finish(progress.edit(Edit::Kind::kOpen), progress.open.drop_from(kBeginningOfTime));
@@ -240,6 +255,9 @@ void PullPlanner::ask(ReaderRounds& rounds, RoundId after) {
 
 void PullPlanner::ask_for_restatement(PaneSetId id) {
   is_asked_ |= std::exchange(sets_.at(id).restates_from, {}) != Instant();
+  // Sets that keep in step share the leaders' scans of the changes.
+  for (Progress& progress : std::views::values(sets_))
+    is_asked_ |= std::exchange(progress.hurries_from, {}) != Instant();
 }
 
 PullPlanner::Effects PullPlanner::step(const Moment& moment) {
@@ -247,12 +265,18 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
   is_asked_ = false;
   if (moment.clock.version == 0) return effects;
   follow_erasures(moment);
+  follow_feeds(moment);
   unavailable_since_ = moment.clock.unavailable.empty()
                            ? std::nullopt
                            : std::optional(unavailable_since_.value_or(moment.now));
   is_busy_ = std::ranges::any_of(sets_ | std::views::values, [](const Progress& progress) {
     return progress.is_busy && progress.phase != Phase::kSuspended;
   });
+  live_read_through_ = kEndOfTime;
+  for (const auto& [id, progress] : sets_) {
+    if (reads_in_steps(progress, moment) && !progress.is_slow)
+      live_read_through_ = std::min(live_read_through_, progress.open.end());
+  }
   for (auto& [id, progress] : sets_) {
     if (progress.phase == Phase::kRestoring) continue;
     follow_pause(progress, moment.now);
@@ -266,7 +290,7 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
     } else if (progress.is_slow) {
       start_rounds(std::array{&progress}, moment, effects);
     } else {
-      together[progress.set->dimensions].push_back(&progress);
+      together[progress.set->joined].push_back(&progress);
     }
   }
   for (const auto& [dimensions, sets] : together) start_rounds(sets, moment, effects);
@@ -275,7 +299,7 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
 
 void PullPlanner::start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects) {
   const auto is_free = [&](Lane lane) {
-    const LaneState& state = (sets[0]->is_slow ? sets[0]->own_lanes : lanes_[sets[0]->set->dimensions])[lane];
+    const LaneState& state = (sets[0]->is_slow ? sets[0]->own_lanes : lanes_[sets[0]->set->joined])[lane];
     if (state.rounds >= (sets[0]->is_slow ? 1 : rounds_max(lane, state, moment))) return false;
     if (state.resting_until <= moment.now) return true;
     effects.wake_at = std::min(effects.wake_at, state.resting_until);
@@ -288,6 +312,7 @@ void PullPlanner::start_rounds(std::span<Progress* const> sets, const Moment& mo
   for (const Lane lane : {Lane::kFinals, Lane::kLargeFinals, Lane::kBacklog}) {
     if (is_free(lane)) start_seal(lane, sets, moment, effects);
   }
+  if (is_free(Lane::kStragglers)) start_stragglers(sets, moment, effects);
   for (const Lane lane : {Lane::kRevisions, Lane::kLargeRevisions}) {
     if (is_free(lane)) start_refresh(lane, sets, moment, effects);
   }
@@ -304,7 +329,7 @@ void PullPlanner::keep_up_with_clock(Progress& progress, const Moment& moment, E
     progress.phase = Phase::kLive;
   }
   // Any round drops the panes that count expired records, but a quiet table would have none.
-  if (progress.held_from < std::min(marks.cutoff, progress.sealed_through))
+  if (progress.held_from < std::min(progress.set->whole_from(marks.cutoff), progress.sealed_through))
     progress.confirmations.is_wanted = true;
   const PaneSet& set = *progress.set;
   const ChangesHeld latest = changes_from_now(marks);
@@ -322,7 +347,8 @@ void PullPlanner::keep_up_with_clock(Progress& progress, const Moment& moment, E
   // Every view waits for a shard that has moved, and the leaders have scanned its slices for the others.
   if (progress.phase == Phase::kCatchingUp &&
       (progress.sealed_through >= progress.sealable_under(marks.seal()) ||
-       (progress.is_taken_over && is_near_read_mark(progress, moment))))
+       (live_read_through_ < marks.seal() && progress.sealed_through >= sealable(set, live_read_through_)) ||
+       (progress.is_taken_over && is_near_read_mark(progress, kShortStepsSpan, moment))))
     progress.phase = Phase::kLive;
   if (!is_new && !is_void && marks.seal() <= progress.sealed_through + kLeapMin) return;
   const Timestamp from = start_for(set, marks.seal(), is_new ? kEndOfTime : progress.demand.finals_after);
@@ -375,14 +401,23 @@ void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pu
   Timestamp target = progress.sealable_under(marks.seal());
   if (target > read_through && (progress.is_reading() || reads_in_steps(progress, moment)))
     target = sealable(set, read_through);
+  // Without slices too, the shards then ask alike, and no answer is too much.
+  if (progress.phase == Phase::kLive && is_near_read_mark(progress, kLongStepsSpan, moment))
+    target = std::min(target, floor_to(read_through, kLongStep) + kLongStep);
+  // If the live sets are late too, it joins them, since the leaders are about to read the rest for those.
+  if (progress.phase == Phase::kCatchingUp && live_read_through_ < target)
+    target = sealable(set, live_read_through_);
   target = std::max(target, from);
 
   const ChangesHeld& changes = progress.changes;
   const bool restates = changes.restated != marks.restatements_done();
   const bool purges = changes.purged < to_purge_ && changes.restated >= to_purge_;
+  const bool is_hurried = is_busy_ && marks.restatements.last_erasure >= marks.restatements_done();
+  const Instant restates_from =
+      std::max(progress.restates_from, is_hurried ? progress.hurries_from : Instant());
   if (target == from && changes.stale.empty() && !progress.confirmations.is_wanted && !purges &&
-      !(restates && moment.now >= progress.restates_from)) {
-    if (restates) effects.wake_at = std::min(effects.wake_at, progress.restates_from);
+      !(restates && moment.now >= restates_from)) {
+    if (restates) effects.wake_at = std::min(effects.wake_at, restates_from);
     return;
   }
   const bool is_urgent = target > from && progress.owed.empty() && !progress.is_refreshing_for_reader();
@@ -395,29 +430,39 @@ void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pu
   const Timestamp seal = !progress.owed.empty()   ? from
                          : target <= read_through ? target
                                                   : seal_end(set, {read_through, target}, progress.stretches);
-  add_update(progress, seal, moment, pull).held.stale = first_of(set, progress.owed, progress.stretches);
+  add_update(progress, seal, is_busy_ && !purges ? seal : kEndOfTime, moment, pull).held.stale =
+      first_of(set, progress.owed, progress.stretches);
   progress.sealing_through = seal;
   progress.seal_target = target;
   if (progress.owed.empty()) pull.terms.level.confirmed |= progress.confirmations.begin(next_round());
 }
 
-Pull::Set& PullPlanner::add_update(Progress& progress, Timestamp seal, const Moment& moment,
-                                   Pull& pull) const {
+Pull::Set& PullPlanner::add_update(Progress& progress, Timestamp seal, Timestamp through,
+                                   const Moment& moment, Pull& pull) const {
   if (progress.changes.restated != moment.clock.marks.restatements_done()) {
     // A busy table's next seal or revision comes soon enough, unless subscribers wait for changed rows.
     const bool can_wait = expects_busy_slice(progress, moment) && !progress.demand.wants_changes;
+    // Finding neighbours reads most blocks of a busy table's changed time, however few the changes are.
+    const bool seeks = is_busy_ && progress.set->reach > 0us;
     progress.restates_from =
         moment.now +
-        (can_wait ? kUpdateGap : std::min(kRestatingRestPerSet * std::ssize(sets_), kRestatingRestMax));
+        (can_wait ? kUpdateGap
+         : seeks  ? kRestatingRestMax
+                  : std::min(kRestatingRestPerSet * static_cast<int64_t>(std::max(table_sets_, sets_.size())),
+                             kRestatingRestMax));
+    progress.hurries_from = moment.cadence.after(moment.now, kHurriedRestMin, kHurriedStep);
   }
   progress.updating = {next_round(), moment.now};
-  progress.refresh_at = moment.cadence.after(moment.now, kUpdateGap, kUpdateStep);
+  progress.updating_through = through;
+  if (through == kEndOfTime) progress.straggling = {};
+  if (through >= progress.open.end())
+    progress.refresh_at = moment.cadence.after(moment.now, kUpdateGap, kUpdateStep);
   progress.sealing_through.reset();
   pull.terms.level.sealed_through = std::max(pull.terms.level.sealed_through, seal);
   Pull::Set& asked = pull.sets.emplace_back(progress.empty_request());
   asked.range = {std::min(progress.open.end(), seal), seal};
   asked.held = {{progress.held_from, progress.sealed_through}, progress.changes.positions};
-  asked.open->held = progress.open.held();
+  asked.open->held = progress.open.held({.end = through});
   return asked;
 }
 
@@ -433,7 +478,7 @@ void PullPlanner::start_round(Round::Kind kind, Lane lane, Pull pull, const Mome
 
 PullPlanner::LaneState& PullPlanner::lane_of(const Round& round) {
   const PaneSet& set = *round.pull.sets[0].set;
-  return (round.pull.terms.is_apart ? sets_.at(set.id).own_lanes : lanes_[set.dimensions])[round.lane];
+  return (round.pull.terms.is_apart ? sets_.at(set.id).own_lanes : lanes_[set.joined])[round.lane];
 }
 
 std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled, const Moment& moment) {
@@ -452,9 +497,14 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
     const auto known = sets_.find(asked.set->id);
     if (known == sets_.end()) continue;
     Progress& progress = known->second;
+    const bool is_update = progress.updating.round == round.id;
     std::optional<Edit> edit;
     if (PanesFound* const found = has_failed ? nullptr : &pulled->sets[i]; found == nullptr) {
       // It is asked for again.
+    } else if (asked.part && !round.is_local && !found->is_too_much &&
+               found->open.partitions != pulled->partitions) {
+      // A node that has yet to activate layout 8 has not passed on which part is wanted.
+      lane_of(round).resting_until = moment.now + kRetryDelay;
     } else if (found->is_suspended) {
       progress.paused_until = std::max(progress.paused_until, moment.now + kPauseAfterRefusal);
     } else if (found->is_slow) {
@@ -464,16 +514,21 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
       // If that has not given a reader its panes, it had better compute its windows from the records.
       if (moment.now - round.started >= kLongRefresh || !missing_.empty())
         progress.refreshes.absorb(round.id);
+    } else if (progress.straggling.end(round.id)) {
+      edit = absorb_stragglers(progress, round, asked.open->held_time(), *found, *pulled, moment);
     } else if (progress.updating.end(round.id)) {
       if (asked.range.end - asked.range.begin >= kReadStep && asked.held.stale.empty())
-        note_records(progress, found->panes, asked.range);
+        note_records(progress, found->panes, found->open.scanned, asked.range);
       edit = absorb_seal(progress, round, asked, *found, *pulled, moment);
     } else if (progress.is_reading() && progress.reading.front().round == round.id) {
-      note_records(progress, found->panes, asked.open->slice);
+      note_records(progress, found->panes, found->open.scanned, asked.open->slice);
       edit = absorb_slice(progress, round, asked.open->slice, *found, *pulled, moment);
     }
+    // Or each round that comes to nothing would keep the changed rows from subscribers for another step.
+    if (is_update && !(edit && edit->is_of_sealed_panes())) progress.hurries_from = {};
     if (edit) edits.push_back(std::move(*edit));
     progress.updating.end(round.id);
+    progress.straggling.end(round.id);
     progress.refreshing.end(round.id);
     // The slices after one that has come to nothing would leave a gap.
     progress.reading.erase(std::ranges::find(progress.reading, round.id, &AwaitedSlice::round),
@@ -504,7 +559,7 @@ std::optional<Edit> PullPlanner::absorb_seal(Progress& progress, const Round& ro
 }
 
 Edit PullPlanner::absorb_update(Progress& progress, const Round& round, const Pull::Set& asked,
-                                PanesFound& found, const Pulled& pulled, const Moment& moment) const {
+                                PanesFound& found, const Pulled& pulled, const Moment& moment) {
   const PaneSet& set = *progress.set;
   const Timestamp from = progress.sealed_through;
   invariant(asked.held.range.end == from, "an update is of the panes that it was asked for");
@@ -517,14 +572,13 @@ Edit PullPlanner::absorb_update(Progress& progress, const Round& round, const Pu
       through > from && unknown < through) {
     through = std::max(from, open_pane_at(set, std::max(unknown, from)).begin);
     seal = std::min(seal, through);
-    leave_out_from(through, found);
-    dropped = progress.open.drop_from(through);
-    note_unknown_changes(progress, moment.now);
+    dropped = drop_unknown(progress, through, found, moment.now);
   }
   const OpenVersion version = is_understood ? OpenVersion::of(found.open) : OpenVersion();
-  const TimeRange replaced = progress.open.bring_up(set, seal, through, {pulled.cut, version});
+  const TimeRange replaced =
+      progress.open.bring_up(set, seal, through, {pulled.cut, version, round.pull.terms.level.restated});
   progress.sealed_through = seal;
-  progress.updated_at = round.started;
+  progress.changes.clock_version = std::max(progress.changes.clock_version, pulled.clock_version);
 
   // The partitions may have heard of a cutoff that this node has not, or the other way round.
   const Timestamp cutoff = std::max(pulled.cutoff, moment.clock.marks.cutoff);
@@ -534,6 +588,11 @@ Edit PullPlanner::absorb_update(Progress& progress, const Round& round, const Pu
             replaced,
             std::move(found.panes)};
   absorb_changes(progress, round, asked, std::move(found.changes), edit);
+  // Its pairs may be at odds with the sealed ones now. A reader that still waits for it reads the table.
+  if (set.reach > 0us && progress.open.has_tail() && !asked.open->tail) {
+    dropped = progress.open.drop_from(kEndOfTime);
+    progress.refreshed_by = {};
+  }
   // Later panes may have been read before the erasure.
   if (edit.purges) {
     dropped = progress.open.drop_from(std::max(seal, through));
@@ -550,7 +609,8 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
   const bool goes_forward = progress.owed.empty();
   if (goes_forward) {
     // What was stale after the last such round has been read again.
-    edit.purges = changes.purged < to_purge_ && changes.restated >= to_purge_;
+    edit.purges = changes.purged < to_purge_ && changes.restated >= to_purge_ &&
+                  progress.updating_through == kEndOfTime;
     if (edit.purges) changes.purged = changes.restated;
     changes.restated = round.pull.terms.level.restated;
     progress.confirmations.absorb(round.id);

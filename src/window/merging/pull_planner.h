@@ -9,14 +9,16 @@
 //   kSuspended   It has outgrown its memory, and will start from nothing in a minute.
 //   kPaused      It is suspended for lack of processors. It keeps its panes, and will catch up from there.
 //
-// There are three kinds of round:
+// There are four kinds of round:
 //
-//   kSlice    Reads the time that the read mark has passed, ahead of the seal. See OpenTime.
-//   kSeal     *Updates* the set: its deltas bring all panes but the tail to one cut, so a change counts once.
-//             It seals as far as the watermark allows, and reads what no slice has. A restatement or a reader
-//             may ask for one that seals nothing new.
-//   kRefresh  Updates the set and reads its tail, from the same snapshots, for revisions and readers. It does
-//             without the partitions that have no leader, and so finds out which those are.
+//   kSlice       Reads the time that the read mark has passed, ahead of the seal. See OpenTime.
+//   kSeal        *Updates* the set: its deltas bring the panes to one cut, so a change counts once. It seals
+//                as far as the watermark allows, and reads what no slice has. A restatement or a reader may
+//                ask for one that seals nothing new. On a busy table it leaves alone the panes that stay
+//                open.
+//   kStragglers  Brings those their deltas, between two seals. So the next seal has hardly any to wait for.
+//   kRefresh     Updates all panes and reads the tail, from the same snapshots, for revisions and readers. It
+//                does without the partitions that have no leader, and so finds out which those are.
 //
 // A set has one update at a time, and an answer is applied only to the panes that it was asked for. Sealed
 // stretches that no delta can bring to the cut are *stale*, and a set reads them again before it goes on.
@@ -26,6 +28,9 @@
 // that finals never wait for revisions, small sets for large ones, or live sets for those that are catching
 // up. A set whose expressions are slow has lanes of its own. So have those that join the same dimensions,
 // since a dimension may be out of reach.
+//
+// So have the sets that join the previous record. They take no slices, so their seals read their own time.
+// They have a tail only for a reader, whole and at the cut of their sealed panes.
 //
 // Only a lane of slices has several rounds at once. Each waits for its slowest leader, which is seldom the
 // same one twice, so one at a time they would fall behind while every leader had time to spare.
@@ -115,6 +120,7 @@ class PullPlanner {
     kLargeFinals,
     kSlices,
     kLargeSlices,
+    kStragglers,
     kRevisions,
     kLargeRevisions,
     kBacklog
@@ -124,12 +130,12 @@ class PullPlanner {
     Instant now;
     const partition::ClockReading& clock;
     Cadence cadence;
-    Timestamp read_mark = kBeginningOfTime;
+    ReadMarks read_marks;
     size_t slice_bytes_max = SIZE_MAX;  // For the answers that one lane waits for.
   };
 
   struct Round {
-    enum class Kind : uint8_t { kSlice, kSeal, kRefresh };
+    enum class Kind : uint8_t { kSlice, kSeal, kStragglers, kRefresh };
 
     RoundId id;
     Kind kind;
@@ -157,10 +163,13 @@ class PullPlanner {
   PullPlanner(partition::TableId table, Shard shard, Tuning tuning = {})
       : table_(table), shard_(shard), tuning_(tuning) {}
 
-  void add(SharedPaneSet set);
+  // `part` has the groups that it holds, unless they are the shard's.
+  void add(SharedPaneSet set, std::optional<Shard> part = {});
+  // How many all the shards have between them. Each paces its rounds by that, so that they stay in step.
+  void set_table_sets(size_t count) { table_sets_ = count; }
   void remove(PaneSetId id) { sets_.erase(id); }
   Edit restore(PaneSetId id, PaneCopy sealed, const Moment& moment);
-  void set_demand(PaneSetId id, Demand demand) { sets_.at(id).demand = demand; }
+  void set_demand(PaneSetId id, Demand demand);
   void set_is_readers(PaneSetId id, bool is_unprivileged) { sets_.at(id).is_unprivileged = is_unprivileged; }
   // Thinned panes lack the cells that a correction of a later one uncovers. So from now on, a stale stretch
   // makes all earlier ones stale.
@@ -187,7 +196,9 @@ class PullPlanner {
   // Frees the round's lane, once its edits have been applied or it has failed.
   void end(const Round& round, const Moment& moment);
   // Whether absorb() would take in the deltas that this round has for the set.
-  bool is_updated_by(PaneSetId id, RoundId round) const { return sets_.at(id).updating.round == round; }
+  bool is_updated_by(PaneSetId id, RoundId round) const {
+    return sets_.at(id).updating.round == round || sets_.at(id).straggling.round == round;
+  }
   // These are for a set whose memory is over its share. Each lasts a minute.
   Edit drop_open(PaneSetId id, Instant now) { return crowd(sets_.at(id), now); }
   Edit suspend(PaneSetId id, Instant now) { return suspend(sets_.at(id), now); }
@@ -221,9 +232,15 @@ class PullPlanner {
   // A refresh that takes longer is not repeated at once.
   static constexpr Duration kLongRefresh = 1s;
   // A set is updated after this long anyway, well before the change logs forget what it lacks. While the
-  // watermark moves, a seal comes sooner.
+  // watermark moves, a seal or a round for stragglers comes sooner.
   static constexpr Duration kUpdateGap = 12s;
   static constexpr Duration kUpdateStep = 4s;
+  // A busy table's sets read kReadStep at a time while they are this near the read mark. Older records may
+  // have been merged into files that must be read whole for each step, so they then take longer ones. Beyond
+  // the second span they read whole files.
+  static constexpr Duration kShortStepsSpan = 2min;
+  static constexpr Duration kLongStepsSpan = 15min;
+  static constexpr Duration kLongStep = 2 * kLivePaneMax;
 
   struct LaneState {
     size_t rounds = 0;                  // That have yet to end.
@@ -271,6 +288,8 @@ class PullPlanner {
     bool is_refreshing_for_reader() const { return refreshing && refreshes.begun == refreshing.round; }
     bool is_reading() const { return !reading.empty(); }
     Timestamp asked_through() const { return is_reading() ? reading.back().end : open.end(); }
+    // Where the open panes begin that no update is under way for.
+    Timestamp undisturbed_from() const { return updating ? updating_through : sealed_through; }
     // Asks for nothing yet.
     Pull::Set empty_request() const;
     // An edit that changes nothing yet.
@@ -279,6 +298,7 @@ class PullPlanner {
     Edit finish(Edit edit, TimeRange dropped);
 
     SharedPaneSet set;
+    std::optional<Shard> part;                                   // As in PanesWanted.
     mutable TimeRange around_watermark{kEndOfTime, kEndOfTime};  // For which that is its beginning.
     Phase phase = Phase::kRestoring;
     Instant suspended_until;
@@ -301,17 +321,18 @@ class PullPlanner {
     uint32_t wholly_restated = 0;  // That of `changes`, when nothing was last owed.
     ReaderRounds confirmations;
     Instant restates_from;              // Until then, a restatement alone is no reason for a round.
+    Instant hurries_from;               // Nor is one that an erasure has hurried.
     std::optional<Timestamp> sealable;  // As in SealedStatus.
     TimeRanges moved;                   // Likewise.
     DimensionStamp stamp;               // Likewise.
     bool lacks_rejoin = false;          // Likewise.
     Stretches stretches{*set};
     Awaited updating;
-    Instant updated_at;                        // When the last that it took in began.
+    Timestamp updating_through;                // It leaves later panes alone.
     std::optional<Timestamp> sealing_through;  // If that is a seal round.
     Timestamp seal_target;                     // As far as the watermark would have let it go.
 
-    OpenTime open{OpenPanes{{kBeginningOfTime, kBeginningOfTime}}};
+    OpenTime open{kBeginningOfTime};
     std::vector<AwaitedSlice> reading;  // In order, from the end of `open` on.
     bool is_taken_over = false;         // It has yet to catch up from another merger's panes.
     Instant slices_from;
@@ -319,6 +340,10 @@ class PullPlanner {
     Instant dropped_at;
     Instant started_at;
     std::optional<Instant> slice_at;  // When the last slice came since then.
+
+    Awaited straggling;  // It ends once another round changes the panes that it is for.
+    Timestamp straggling_through;
+    Timestamp stragglers_mark = kBeginningOfTime;  // The watermark that the last was due at.
 
     Awaited refreshing;
     bool refresh_revises = false;  // Whether that round is to allow a revision.
@@ -363,26 +388,33 @@ class PullPlanner {
   void start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   Lane seal_lane(const Progress& progress, const Moment& moment) const;
   void add_to_seal(Progress& progress, const Moment& moment, Pull& pull, Effects& effects) const;
-  Pull::Set& add_update(Progress& progress, Timestamp seal, const Moment& moment, Pull& pull) const;
+  Pull::Set& add_update(Progress& progress, Timestamp seal, Timestamp through, const Moment& moment,
+                        Pull& pull) const;
   std::optional<Edit> absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked,
                                   PanesFound& found, const Pulled& pulled, const Moment& moment);
   Edit absorb_update(Progress& progress, const Round& round, const Pull::Set& asked, PanesFound& found,
-                     const Pulled& pulled, const Moment& moment) const;
+                     const Pulled& pulled, const Moment& moment);
   void absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked, ChangesFound found,
                       Edit& edit) const;
 
   // These are in pull_planner_open.cpp.
   static size_t rounds_max(Lane lane, const LaneState& state, const Moment& moment);
-  bool is_near_read_mark(const Progress& progress, const Moment& moment) const;
+  void follow_feeds(const Moment& moment);
+  bool is_near_read_mark(const Progress& progress, Duration span, const Moment& moment) const;
+  Timestamp end_of_step(Timestamp from, const Moment& moment) const;
   bool reads_in_steps(const Progress& progress, const Moment& moment) const;
   TimeRange next_slice(const Progress& progress, const Moment& moment, Effects& effects) const;
   // False if no set has one to ask for.
   bool start_slice(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
-  void note_records(Progress& progress, std::span<const PackedPane> panes, TimeRange time);
+  void note_records(Progress& progress, std::span<const PackedPane> panes, uint64_t scanned, TimeRange time);
   bool expects_busy_slice(const Progress& progress, const Moment& moment) const;
   std::optional<Edit> absorb_slice(Progress& progress, const Round& round, TimeRange slice, PanesFound& found,
                                    const Pulled& pulled, const Moment& moment) const;
-  static void note_unknown_changes(Progress& progress, Instant now);
+  void start_stragglers(std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  std::optional<Edit> absorb_stragglers(Progress& progress, const Round& round, TimeRange time,
+                                        PanesFound& found, const Pulled& pulled, const Moment& moment);
+  // Drops the open panes from that time on, and what the answer has of them.
+  TimeRange drop_unknown(Progress& progress, Timestamp from, PanesFound& found, Instant now);
   void follow_erasures(const Moment& moment);
   Refresh next_refresh(const Progress& progress, Lane lane, const Moment& moment) const;
   Refresh next_revision(const Progress& progress, const Moment& moment) const;
@@ -393,7 +425,9 @@ class PullPlanner {
                                      PanesFound& found, const Pulled& pulled, const Moment& moment);
 
   void note_whole_tail(Progress& progress, const Round& round, uint64_t records, const Moment& moment);
-  Timestamp read_mark(const Moment& moment) const { return std::max(moment.read_mark, raised_mark_); }
+  Timestamp read_mark(const Moment& moment) const {
+    return std::max(follows_slowest_ ? moment.read_marks.slowest : moment.read_marks.usual, raised_mark_);
+  }
   bool is_missing_some() const { return !missing_.empty() || unavailable_since_; }
   RoundId next_round() const { return RoundId{std::to_underlying(last_round_) + 1}; }
 
@@ -401,14 +435,19 @@ class PullPlanner {
   Shard shard_;
   Tuning tuning_;
   std::map<PaneSetId, Progress> sets_;
-  std::map<std::set<partition::TableId>, Lanes> lanes_;  // By the dimensions that their sets join.
+  std::map<std::set<partition::TableId>, Lanes> lanes_;  // By PaneSet::joined.
+  size_t table_sets_ = 0;
   RoundId last_round_{};
   bool is_asked_ = false;
   Instant revises_from_;
   Instant together_until_;
   Timestamp raised_mark_ = kBeginningOfTime;  // See note_whole_tail().
   bool is_busy_ = false;                      // Whether any set is.
-  Instant slow_tails_until_;                  // A tail has lately taken long.
+  Timestamp live_read_through_ = kEndOfTime;  // By all the sets that read in steps, if any does.
+  bool follows_slowest_ = false;              // See follow_feeds().
+  std::pair<Timestamp, Instant> last_seal_;   // The watermark, and when it came.
+  std::pair<std::optional<Timestamp>, Instant> last_event_time_;  // Likewise.
+  Instant slow_tails_until_;                                      // A tail has lately taken long.
   uint32_t to_purge_ = 0;
   uint32_t last_erasure_ = 0;  // That revisions are to have. See follow_erasures().
   Instant erasure_awaited_until_;

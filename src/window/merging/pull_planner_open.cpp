@@ -1,5 +1,5 @@
-// The part of PullPlanner that reads open time: slices ahead of the seal, and tails for revisions and
-// readers.
+// The part of PullPlanner that reads open time: slices ahead of the seal, their stragglers, and tails for
+// revisions and readers.
 #include "window/definition/marks.h"
 #include "window/merging/pull_planner.h"
 
@@ -13,8 +13,11 @@ constexpr Duration kLiveSliceMax = 30s;
 constexpr size_t kSlicesMax = 8;
 // Until one has shown how large they are.
 constexpr size_t kFirstSlicesMax = 2;
-// Further behind the read mark, a set has no other shard to share with, and longer stretches cost less.
-constexpr Duration kStepsSpan = 2min;
+// The watermark then counts as held.
+constexpr Duration kHeldAfter = 10s;
+// Every set seals at the multiples of kLivePaneMax, and some also half way. Stragglers are fetched when the
+// watermark is this far past such a multiple, so that they get in the way of neither seal.
+constexpr Duration kStragglersAfter = kLivePaneMax * 6 / 10;
 constexpr Duration kSliceRestMin = 5s;
 constexpr Duration kSliceRestMax = 1min;
 // A revision waits for the next slice only while that is on its way, or this likely to come.
@@ -45,6 +48,15 @@ uint64_t records_in(std::span<const PackedPane> panes) {
   return records;
 }
 
+// Forgets what the answer has of some open time.
+void leave_out(TimeRange time, PanesFound& found) {
+  const auto is_there = [time](const PackedPane& pane) { return time.contains(pane.range.begin); };
+  std::erase_if(found.panes, is_there);
+  std::erase_if(found.changes.deltas, is_there);
+  std::erase_if(found.changes.removals,
+                [time](const Removal& one) { return time.contains(one.stretch.begin); });
+}
+
 }  // namespace
 
 bool Edit::join(Edit& next) {
@@ -63,17 +75,34 @@ size_t PullPlanner::rounds_max(Lane lane, const LaneState& state, const Moment& 
   return std::clamp<size_t>(moment.slice_bytes_max / (*state.slice_bytes + 1), 1, kSlicesMax);
 }
 
-// Whether it lacks only slices that a busy table's other shards have lately asked for, or soon will.
-bool PullPlanner::is_near_read_mark(const Progress& progress, const Moment& moment) const {
-  return is_busy_ && read_mark(moment) > moment.clock.marks.seal() &&
-         progress.open.end() >= read_mark(moment) - kStepsSpan;
+// A feed that is working off a backlog sends too many rows at once for the change logs. Whatever was read
+// ahead of it would be dropped again and again, so once that has happened, slices wait for it for as long as
+// it moves.
+void PullPlanner::follow_feeds(const Moment& moment) {
+  if (const Timestamp seal = moment.clock.marks.seal(); seal != last_seal_.first)
+    last_seal_ = {seal, moment.now};
+  if (moment.clock.event_time != last_event_time_.first)
+    last_event_time_ = {moment.clock.event_time, moment.now};
+  follows_slowest_ &=
+      moment.read_marks.slowest < moment.read_marks.usual && moment.now < last_seal_.second + kHeldAfter;
 }
 
-// It then reads kReadStep at a time, however late it is, and its seals wait for that. Any other range would
+// Whether it lacks only slices that a busy table's other shards have lately asked for, or soon will.
+bool PullPlanner::is_near_read_mark(const Progress& progress, Duration span, const Moment& moment) const {
+  return is_busy_ && read_mark(moment) > moment.clock.marks.seal() &&
+         progress.open.end() >= read_mark(moment) - span;
+}
+
+// It then reads a step at a time, however late it is, and its seals wait for that. Any other range would
 // be scanned for this shard alone.
 bool PullPlanner::reads_in_steps(const Progress& progress, const Moment& moment) const {
   return progress.phase == Phase::kLive && moment.now >= progress.slices_from &&
-         is_near_read_mark(progress, moment);
+         is_near_read_mark(progress, kLongStepsSpan, moment);
+}
+
+Timestamp PullPlanner::end_of_step(Timestamp from, const Moment& moment) const {
+  const bool is_long = from == floor_to(from, kLongStep) && from < read_mark(moment) - kShortStepsSpan;
+  return is_long ? from + kLongStep : floor_to(from, kReadStep) + kReadStep;
 }
 
 // Empty if it is not to ask for one now.
@@ -84,8 +113,7 @@ TimeRange PullPlanner::next_slice(const Progress& progress, const Moment& moment
       from >= read_mark(moment) || !is_in_step(progress.changes, marks) ||
       progress.is_refreshing_for_reader() || (progress.is_sealing() && progress.sealing_through > from))
     return OpenTime::kNothing;
-  if (reads_in_steps(progress, moment))
-    return progress.stretches.first_of({from, floor_to(from, kReadStep) + kReadStep});
+  if (reads_in_steps(progress, moment)) return progress.stretches.first_of({from, end_of_step(from, moment)});
 
   // If the seal is well past it, finals would only wait for one more round.
   if (from < progress.sealable_under(marks.seal()) - kReadStep) return OpenTime::kNothing;
@@ -136,19 +164,24 @@ bool PullPlanner::is_early(const Round& round) const {
   });
 }
 
-void PullPlanner::note_records(Progress& progress, std::span<const PackedPane> panes, TimeRange time) {
+// A shard may hold only sets that want few of the records.
+void PullPlanner::note_records(Progress& progress, std::span<const PackedPane> panes, uint64_t scanned,
+                               TimeRange time) {
   const double slices = std::max(1.0 * (time.end - time.begin) / kReadStep, 1.0);
-  progress.is_busy =
-      static_cast<double>(records_in(panes)) >= slices * static_cast<double>(tuning_.busy_slice_records);
+  progress.is_busy = static_cast<double>(std::max(records_in(panes), scanned)) >=
+                     slices * static_cast<double>(tuning_.busy_slice_records);
   is_busy_ |= progress.is_busy;
 }
 
 // However far the slices lag. A tail would then be long, and hold them up even more.
 bool PullPlanner::expects_busy_slice(const Progress& progress, const Moment& moment) const {
+  if (progress.set->reach > 0us) return is_busy_;  // Its seals stand for them.
   const bool is_due = progress.open.end() < read_mark(moment) &&
                       read_mark(moment) > moment.clock.marks.seal() && moment.now >= progress.slices_from;
+  // Feeds that have only stalled for a moment bring the next slice a little late.
+  const Duration delay = moment.now < last_event_time_.second + kReadStep ? kReadStep : 0s;
   return is_busy_ && (progress.is_reading() || is_due ||
-                      moment.now < progress.slice_at.value_or(progress.started_at) + kSliceGapMax);
+                      moment.now < progress.slice_at.value_or(progress.started_at) + kSliceGapMax + delay);
 }
 
 std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& round, TimeRange slice,
@@ -171,14 +204,68 @@ std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& r
   return progress.finish(std::move(edit), progress.open.add_slice(*progress.set, slice.end, source));
 }
 
-// A load of history may go on for long, and would have the same time read again after every update.
-void PullPlanner::note_unknown_changes(Progress& progress, Instant now) {
+void PullPlanner::start_stragglers(std::span<Progress* const> sets, const Moment& moment, Effects& effects) {
+  const partition::ClockState& marks = moment.clock.marks;
+  if (marks.seal() == kBeginningOfTime) return;
+  const Timestamp mark = floor_to(marks.seal() - kStragglersAfter, kLivePaneMax) + kStragglersAfter;
+  Pull pull = pull_for(Priority::kRevision, moment);
+  pull.terms.is_for_stragglers = true;
+  // All shards then get the first snapshots since that moment.
+  pull.terms.level.sealed_through = mark;
+  for (Progress* const one : sets) {
+    Progress& progress = *one;
+    // A set that has just started waits for the next, which the other shards will ask for too.
+    const Timestamp last = std::exchange(progress.stragglers_mark, mark);
+    if (last == mark || last == kBeginningOfTime || !is_busy_ || progress.phase != Phase::kLive ||
+        !is_in_step(progress.changes, marks))
+      continue;
+    // While records are being corrected, each revision updates all the panes anyway.
+    if (progress.demand.revise_at != Instant::max() && !progress.open.has_one_version()) continue;
+    std::vector<OpenPanes> held = progress.open.held(
+        {.begin = std::max(progress.undisturbed_from(), progress.sealable_under(marks.seal()))});
+    if (held.empty()) continue;
+    progress.straggling = {next_round(), moment.now};
+    progress.straggling_through = held.back().range.end;
+    pull.sets.emplace_back(progress.empty_request()).open->held = std::move(held);
+  }
+  start_round(Round::Kind::kStragglers, Lane::kStragglers, std::move(pull), moment, effects);
+}
+
+// No seal waits for this round. One that has begun meanwhile has asked for the deltas of its own time.
+std::optional<Edit> PullPlanner::absorb_stragglers(Progress& progress, const Round& round, TimeRange time,
+                                                   PanesFound& found, const Pulled& pulled,
+                                                   const Moment& moment) {
+  time.begin = std::max(time.begin, progress.undisturbed_from());
+  if (is_empty(time) || found.is_too_much || found.open.partitions != pulled.partitions) return std::nullopt;
+  leave_out({.end = time.begin}, found);
+  TimeRange dropped = OpenTime::kNothing;
+  if (const Timestamp unknown = found.open.unknown_from; unknown < time.end) {
+    time.end = std::max(time.begin, open_pane_at(*progress.set, std::max(unknown, time.begin)).begin);
+    dropped = drop_unknown(progress, time.end, found, moment.now);
+  }
+  if (!is_empty(time))
+    progress.open.bring_up(time, {pulled.cut, OpenVersion::of(found.open), round.pull.terms.level.restated});
+  progress.refresh_at =
+      std::max(progress.refresh_at, moment.cadence.after(round.started, kUpdateGap, kUpdateStep));
+
+  Edit edit = progress.edit(Edit::Kind::kUpdate);
+  edit.status = status_of(progress);
+  edit.deltas = std::move(found.changes.deltas);
+  edit.removals = std::move(found.changes.removals);
+  return progress.finish(std::move(edit), dropped);
+}
+
+TimeRange PullPlanner::drop_unknown(Progress& progress, Timestamp from, PanesFound& found, Instant now) {
+  // A load of history may go on for long, and would have the same time read again after every update.
   const bool is_repeated = now < progress.dropped_at + progress.rest_after_drop + kSliceRestMax / 2;
   progress.rest_after_drop =
       is_repeated ? std::clamp(2 * progress.rest_after_drop, kSliceRestMin, kSliceRestMax) : 0s;
   progress.dropped_at = now;
   progress.slices_from = std::max(progress.slices_from, now + progress.rest_after_drop);
   progress.reading.clear();
+  follows_slowest_ = is_busy_;
+  leave_out({.begin = from}, found);
+  return progress.open.drop_from(from);
 }
 
 // A revision that came before an erasure's restatement might still show its rows, and would make the next
@@ -196,10 +283,11 @@ void PullPlanner::follow_erasures(const Moment& moment) {
 PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const Moment& moment) const {
   const partition::ClockState& marks = moment.clock.marks;
   if (progress.demand.revise_at == Instant::max()) return {};
-  const bool is_of_slices =
-      expects_busy_slice(progress, moment) && (progress.demand.revise_every >= kReadStep ||
-                                               moment.now < slow_tails_until_ || drops_revisions(moment.now));
-  Refresh next{.revises = true, .has_tail = !is_of_slices};
+  const bool has_reach = progress.set->reach > 0us;
+  const bool is_of_slices = !has_reach && expects_busy_slice(progress, moment) &&
+                            (progress.demand.revise_every >= kReadStep || moment.now < slow_tails_until_ ||
+                             drops_revisions(moment.now));
+  Refresh next{.revises = true, .has_tail = !is_of_slices && !has_reach};
   // While finals lag, only an erasure is worth a round.
   if (is_warm(*progress.set, progress.sealed_through, marks.seal()))
     next.at = std::max(
@@ -230,7 +318,7 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
       progress.refreshing || progress.changes.last_loss != last_loss(marks.restatements_done(), marks))
     return {};
   const Instant probe_at =
-      (progress.is_slow ? progress.own_lanes : lanes_.at(progress.set->dimensions)).at(lane).ended_at +
+      (progress.is_slow ? progress.own_lanes : lanes_.at(progress.set->joined)).at(lane).ended_at +
       moment.cadence.idle_period();
   const bool can_have_tail = moment.now >= progress.tails_from && !is_behind(progress.set->id, marks.seal());
 
@@ -252,8 +340,9 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
   const auto consider = [&next](Refresh other) { next = other.at < next.at ? other : next; };
   Awaited other = progress.is_sealing() ? progress.updating : Awaited();
   if (!other && progress.is_reading()) other = {progress.reading[0].round, progress.reading[0].since};
+  if (!other) other = progress.straggling;
   if (other) consider({.at = std::max(probe_at, other.since + kStuckAfter), .is_probe = true});
-  if (!progress.updating && progress.sealed_through != kBeginningOfTime &&
+  if (!progress.updating && !progress.straggling && progress.sealed_through != kBeginningOfTime &&
       !progress.is_seal_due(marks.seal()))
     consider({progress.refresh_at});
   if (progress.is_sealing() || !can_have_tail) return next;
@@ -263,14 +352,16 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
   const bool awaits_slices =
       progress.is_reading() || (progress.open.end() < read_mark(moment) - kLivePaneMax &&
                                 read_mark(moment) > marks.seal() && moment.now >= progress.slices_from);
+  // With a reach, a reader's refresh is no revision.
+  if (progress.set->reach > 0us && Cadence::has_come(revision.at, moment.now)) return revision;
   if (progress.refreshes.is_wanted && !awaits_slices)
     return {moment.now, progress.demand.revise_at != Instant::max(), true};
   if (revision.has_tail && awaits_slices) return next;
   return Cadence::has_come(revision.at, moment.now) || revision.at <= next.at ? revision : next;
 }
 
-// A busy table's revision has the deltas of the last seal. Any others would cost each leader a scan for all
-// the sets, which the shards share only if they ask together.
+// A busy table's revision has the stragglers of their last round. Any others would cost each leader a scan
+// for all the sets, which the shards share only if they ask together.
 bool PullPlanner::needs_update(const Progress& progress, Refresh next, const Moment& moment) const {
   if (!is_busy_ || (next.has_tail && progress.refreshes.is_wanted)) return true;
   if (!missing_.empty()) return false;
@@ -278,9 +369,8 @@ bool PullPlanner::needs_update(const Progress& progress, Refresh next, const Mom
   if (!next.revises || next.has_tail || progress.last_erasure != erasure || progress.asked_erasure != erasure)
     return true;
   if (progress.is_seal_due(moment.clock.marks.seal())) return false;
-  const Duration age_max = std::max(progress.demand.revise_every - kReadStep, Duration()) + kSliceGapMax;
-  return Cadence::has_come(progress.refresh_at, moment.now) || !progress.open.has_one_version() ||
-         moment.now > progress.updated_at + age_max;
+  return (Cadence::has_come(progress.refresh_at, moment.now) && !progress.straggling) ||
+         !progress.open.has_one_version();
 }
 
 // If a small dimension's past keeps changing, every update finds sealed panes stale, and no window could be
@@ -307,7 +397,9 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
   const Progress* prober = nullptr;
   for (Progress* const one : sets) {
     Progress& progress = *one;
-    const Refresh next = next_refresh(progress, lane, moment);
+    Refresh next = next_refresh(progress, lane, moment);
+    if (progress.set->reach > 0us && next.has_tail)
+      (progress.refreshes.is_wanted ? next.revises : next.has_tail) = false;
     if (!Cadence::has_come(next.at, moment.now)) {
       effects.wake_at = std::min(effects.wake_at, next.at);
       continue;
@@ -321,7 +413,7 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
     if (is_needed) progress.refresh_at = moment.cadence.after(moment.now, kUpdateGap, kUpdateStep);
     const bool updates = is_needed && !progress.updating && progress.sealed_through != kBeginningOfTime &&
                          is_in_step(progress.changes, moment.clock.marks);
-    Pull::Set& asked = updates ? add_update(progress, progress.sealed_through, moment, pull)
+    Pull::Set& asked = updates ? add_update(progress, progress.sealed_through, kEndOfTime, moment, pull)
                                : pull.sets.emplace_back(progress.empty_request());
     if (updates && next.revises) asked.held.stale = stale_again(progress);
     progress.refreshing = {next_round(), moment.now};
@@ -332,6 +424,7 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
     if (!next.has_tail) continue;
 
     asked.open->tail = progress.open.wanted_tail();
+    if (progress.set->reach > 0us) asked.open->tail->after.clear();
     if (progress.whole_tails_left > 0) {
       --progress.whole_tails_left;
       asked.open->tail->after.clear();
@@ -358,7 +451,7 @@ void PullPlanner::note_whole_tail(Progress& progress, const Round& round, uint64
     progress.revises_from = std::max(progress.revises_from, moment.now + taken);
   const auto [begin, before] = std::exchange(progress.whole_tail, {progress.open.end(), records});
   if (progress.whole_tails_left == 0 || begin != progress.open.end() || records == 0 ||
-      records > before + before / 8 || moment.read_mark == kBeginningOfTime)
+      records > before + before / 8 || moment.read_marks.usual == kBeginningOfTime)
     return;
   raised_mark_ = floor_to(moment.clock.event_time.value(), kReadStep) + 2 * kReadStep;
   if (raised_mark_ > begin) progress.whole_tails_left = 0;
@@ -410,7 +503,7 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
                          [&](const PackedPane& pane) { return pane.range.begin >= progress.open.end(); });
     const OpenTime::Source source{pulled.cut, OpenVersion::of(found.open), round.pull.terms.level.restated};
     edit = progress.finish(std::move(edit), progress.open.add_tail(is_whole, source));
-    const bool has_all = pulled.missing.empty() && !progress.open.has_slices() &&
+    const bool has_all = pulled.missing.empty() && progress.open.has_one_cut() &&
                          (is_updated || progress.sealed_through == kBeginningOfTime);
     if (has_all && progress.refreshes.begun == round.id) {
       progress.refreshes.absorb(round.id);

@@ -32,16 +32,11 @@ bool is_whole(const PanesFound& found) {
          std::ranges::none_of(found.panes, [](const PackedPane& pane) { return pane.error.has_value(); });
 }
 
-bool is_open(const Pull::Set& asked, Timestamp time) {
-  const std::vector<OpenPanes>& held = asked.open->held;
-  return !held.empty() && TimeRange{held.front().range.begin, held.back().range.end}.contains(time);
-}
+bool is_open(const Pull::Set& asked, Timestamp time) { return asked.open->held_time().contains(time); }
 
 // The panes that lose the removed records of that time together.
 TimeRange stretch_at(const Pull::Set& asked, Timestamp time) {
-  if (is_open(asked, time))
-    return intersection(open_pane_at(*asked.set, time),
-                        {asked.held.range.end, asked.open->held.back().range.end});
+  if (is_open(asked, time)) return intersection(open_pane_at(*asked.set, time), asked.open->held_time());
   return intersection(asked.set->between_edges(time),
                       time < asked.held.range.end ? asked.held.range : asked.range);
 }
@@ -67,12 +62,14 @@ void plan_removals(const MergedPanes& panes, const Pull::Set& asked, PanesFound&
   for (const auto& [stretch, removed] : by_stretch) {
     // Open panes are about to be dropped from there on, with any that this answer adds.
     if (is_open(asked, found.open.unknown_from) && stretch.end > found.open.unknown_from) continue;
+    // A seal has overtaken a round for stragglers.
+    if (is_open(asked, stretch.begin) && stretch.begin < holding.sealed.end) continue;
     const TimeRange whole = asked.set->between_edges(stretch.begin);
     // Stale and thinned panes may lack the removed records, or the cells that those hid.
-    const bool is_exact = holding.sealed.end == asked.held.range.end &&
-                          (is_open(asked, stretch.begin) ||
-                           (!changes.marked.overlaps(whole) && !holding.changes.stale.overlaps(whole) &&
-                            whole.begin >= holding.thinned_before && whole.begin >= holding.sealed.begin));
+    const bool is_exact = is_open(asked, stretch.begin) ||
+                          (holding.sealed.end == asked.held.range.end && !changes.marked.overlaps(whole) &&
+                           !holding.changes.stale.overlaps(whole) && whole.begin >= holding.thinned_before &&
+                           whole.begin >= holding.sealed.begin);
     std::optional<Removal> removal;
     if (is_exact) {
       // Where this answer has the first panes, the store has at most a tail.
@@ -92,6 +89,7 @@ Task<> read_lost_cells(const Context& context, const Pull& asked, Pulled& pulled
   again.terms.purpose = PullTerms::Purpose::kOnce;
   again.terms.level.confirmed = false;
   again.terms.age_max = {};
+  again.terms.is_for_stragglers = false;
   std::vector<Batch> keys;
   size_t values_left = listed_values_max(context.runtime.memory());
   for (size_t set = 0; set < pulled.sets.size(); ++set) {
@@ -111,7 +109,10 @@ Task<> read_lost_cells(const Context& context, const Pull& asked, Pulled& pulled
       values_left -= values;
       again.sets.push_back({.set = asked.sets[set].set,
                             .range = removal.stretch,
-                            .is_unprivileged = asked.sets[set].is_unprivileged});
+                            .is_unprivileged = asked.sets[set].is_unprivileged,
+                            .part = asked.sets[set].part});
+      // A gatherer that has yet to activate layout 8 passes on no part, and all the groups come.
+      if (asked.sets[set].part) again.terms.shard = {};
       keys.push_back(removal.lost);
       context.runtime.metrics()["window_cells_read_again_total"] += removal.lost.rows;
       return false;
@@ -127,9 +128,21 @@ Task<> read_lost_cells(const Context& context, const Pull& asked, Pulled& pulled
     });
     Pulled answer = co_await pull(context, again, partitions, kPatience);
     for (size_t i = 0; i < found.size() && answer.missing.empty() && answer.is_consistent; ++i) {
-      if (answer.cutoff <= again.sets[i].range.begin) found[i] = std::move(answer.sets[i]);
+      if (again.sets[i].set->whole_from(answer.cutoff) <= again.sets[i].range.begin)
+        found[i] = std::move(answer.sets[i]);
+    }
+    // More groups do no harm, but other shares' values would.
+    for (size_t i = 0; i < found.size(); ++i) {
+      const Pull::Set& one = again.sets[i];
+      if (!one.part || !one.part->is_by_value) continue;
+      found[i].panes =
+          co_await offload(context.runtime, asked.terms.priority, [one, panes = found[i].panes] mutable {
+            for (PackedPane& pane : panes) pane = part_of(one.set->def, std::move(pane), *one.part);
+            return std::move(panes);
+          });
     }
   } catch (const Error& error) {
+    found.assign(found.size(), {.is_too_much = true});
     spdlog::debug("cells could not be read again, so their panes will be: {}", error.message());
   }
   auto next = found.begin();

@@ -49,16 +49,17 @@ Step take_step(ChangeSweep& sweep, const partition::ClockState& marks, uint32_t 
     if (!has_rows || step.bytes + bytes > bytes_max) continue;
     step.bytes += bytes;
     annotate(after, marks, {});  // It is restated already.
-    change.before = encoded(std::move(before), {}, SIZE_MAX);
-    change.after = encoded(std::move(after), {.restated = restated}, SIZE_MAX);
+    change.before = encoded(std::move(before), {});
+    change.after = encoded(std::move(after), {.restated = restated});
   }
   return step;
 }
 
 }  // namespace
 
-Restater::Restater(Shared& shared)
+Restater::Restater(Shared& shared, size_t bytes_max)
     : shared_(shared),
+      bytes_max_(bytes_max),
       last_job_(shared.context.runtime.random()),
       versions_charge_(shared.context),
       job_charge_(shared.context) {}
@@ -185,7 +186,11 @@ Restater::Likeness Restater::likeness_of(const Target& target, const PaneSet& se
   // Such a window is known to be without an error only if this merger has computed all of it.
   const Timestamp unknown_through =
       can_fail(view.plan) ? outlet->result_log.skipped_through() : kBeginningOfTime;
-  return {view.plan.window, binding->keys, rolls_up(set, *binding), covered_after,
+  return {view.plan.window,
+          binding->keys,
+          rolls_up(set, *binding),
+          4 * std::ranges::count(binding->classes, 1) < std::ssize(binding->classes),
+          covered_after,
           view.ranking ? kEndOfTime : std::max({covered_after, unknown_through, outlet->failed_through})};
 }
 
@@ -230,7 +235,7 @@ Task<> Restater::compare(Job& job, ChangeSweep::Request request, std::span<Targe
     Step step = co_await offload_stoppable(
         context.runtime, Priority::kScan,
         [sweep, marks = job.marks, restated = job.holding.changes.restated,
-         bytes_max = shared_.bytes_max - job.bytes, budget = context.slow_work->dear_results()] {
+         bytes_max = bytes_max_ - job.bytes, budget = context.slow_work->dear_results()] {
           return take_step(*sweep, marks, restated, bytes_max, *budget);
         });
     for (auto& [view, change] : step.changes) targets[view]->windows.push_back(std::move(change));

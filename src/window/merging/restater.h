@@ -18,12 +18,12 @@ class Restater {
   struct Shared {
     const Context& context;
     ResultLogSet& log_set;
-    size_t bytes_max;  // Of the row changes of one job.
     std::function<void()> on_due;
     Turns turns{context.runtime, 1};  // So that they take one worker between them.
   };
 
-  explicit Restater(Shared& shared);
+  // `bytes_max` is for the row changes of one job.
+  Restater(Shared& shared, size_t bytes_max);
 
   // Unless so, the set's groups must keep their numbers.
   bool may_renumber() const { return versions_.empty(); }
@@ -68,6 +68,7 @@ class Restater {
     WindowSpec window;
     std::vector<uint32_t> keys;
     bool has_siblings;
+    bool takes_few_classes;  // Or such views' states would be added up for all the others' groups too.
     Timestamp covered_after;
     Timestamp whole_through;  // As in ChangeSweep.
 
@@ -92,6 +93,7 @@ class Restater {
   void forget_versions(const PaneSnapshot& holding);
 
   Shared& shared_;
+  size_t bytes_max_;
   // Since the last job began.
   std::vector<Version> versions_;
   std::vector<SharedPane> deltas_;

@@ -17,14 +17,6 @@ constexpr size_t kRevisionsBytes = size_t{2} << 20;
 
 }  // namespace
 
-void trim(ResultLog& result_log, const Context& context) {
-  const Instant now = context.runtime.now();
-  result_log.trim(now - kFinalsKeptFor);
-  // A shard that catches up gives several large finals at once. Any that is dropped must be computed again.
-  const size_t bytes_max = std::max(kViewBytesMax, context.memory->room_bytes() / 8);
-  result_log.trim(now - kFinalsKeptWhenShort, context.memory->is_short() ? 0 : bytes_max);
-}
-
 bool Outlet::wants_revisions() const {
   return !crowded_until && std::ranges::any_of(std::views::values(audiences), &Audience::wants_revisions);
 }
@@ -39,8 +31,30 @@ int64_t Outlet::subscribers() const {
   return count;
 }
 
+Timestamp Outlet::delivered() const {
+  Timestamp through = result_log.through();
+  for (const auto& [node, audience] : audiences) through = std::min(through, audience.delivered);
+  return through;
+}
+
 ResultLogSet::ResultLogSet(const Context& context, std::function<void()> on_demand)
     : context_(context), on_demand_(std::move(on_demand)), news_(context.runtime), charge_(context) {}
+
+void ResultLogSet::set_spread(ViewId view, Spread spread) {
+  if (spread == spread_of(view)) return;
+  spreads_.erase(view);
+  if (spread != Spread()) spreads_.emplace(view, spread);
+  if (outlets_.erase(view) == 0) return;
+  ++spreads_version_;
+  listings_.clear();
+  on_demand_();
+  announce();
+}
+
+Spread ResultLogSet::spread_of(ViewId view) const {
+  const auto found = spreads_.find(view);
+  return found == spreads_.end() ? Spread() : found->second;
+}
 
 SharedOutlet ResultLogSet::follow(const Address& node, const Seen& seen, Instant until) {
   SharedOutlet& outlet = outlets_[seen.view];
@@ -51,7 +65,8 @@ SharedOutlet ResultLogSet::follow(const Address& node, const Seen& seen, Instant
   if (seen.provisional.value_or(0) != 0 && outlet->result_log.is_foreign(seen))
     outlet->has_unknown_revisions = true;
   if (tasks_.size() == 0) tasks_.spawn(tend());
-  const Outlet::Audience audience{seen.subscribers, seen.provisional.has_value(), seen.wants_changes, until};
+  const Outlet::Audience audience{seen.subscribers, seen.provisional.has_value(), seen.wants_changes, until,
+                                  std::min(seen.through, seen.delivered)};
   const auto [place, is_new] = outlet->audiences.try_emplace(node, audience);
   const Outlet::Audience before = std::exchange(place->second, audience);
   if (is_new || before.subscribers != audience.subscribers ||
@@ -81,8 +96,14 @@ std::shared_ptr<const ResultLogSet::Listing> ResultLogSet::note(const Address& n
   const auto view_of = [](const Listing::Entry& entry) { return entry.seen.view; };
   if (!interest.amends) {
     const auto listing = std::make_shared<Listing>(interest.listing, now + 2 * kListedEvery);
-    for (const Seen& seen : interest.views)
-      listing->entries.emplace_back(seen, follow(node, seen, now + kLease));
+    for (const Seen& seen : interest.views) {
+      if (const Spread spread = spread_of(seen.view); spread != seen.spread) {
+        listing->moved.push_back(
+            {.view = seen.view, .from = kBeginningOfTime, .through = kBeginningOfTime, .spread = spread});
+      } else {
+        listing->entries.emplace_back(seen, follow(node, seen, now + kLease));
+      }
+    }
     std::ranges::sort(listing->entries, {}, view_of);
     return listing->entries.empty() ? listing : listings_[node] = listing;
   }
@@ -92,7 +113,8 @@ std::shared_ptr<const ResultLogSet::Listing> ResultLogSet::note(const Address& n
   std::vector<Listing::Entry>& entries = kept->second->entries;
   for (const Seen& seen : interest.views) {
     const auto entry = std::ranges::lower_bound(entries, seen.view, {}, view_of);
-    if (entry == entries.end() || entry->seen.view != seen.view) return nullptr;
+    if (entry == entries.end() || entry->seen.view != seen.view || entry->seen.spread != seen.spread)
+      return nullptr;
     *entry = {seen, follow(node, seen, now + kLease)};
   }
   return kept->second;
@@ -103,7 +125,14 @@ Task<FollowReply> ResultLogSet::answer(Address node, Interest interest) {
   nudged_.erase(node);
   const std::shared_ptr<const Listing> listing = note(node, interest);
   if (!listing) co_return FollowReply{.missing = missing_};
+  if (!listing->moved.empty()) {
+    FollowReply letter{news_for(*listing), missing_};
+    std::ranges::copy(listing->moved, std::back_inserter(letter.news));
+    co_return letter;
+  }
+  const uint64_t spreads_version = spreads_version_;
   for (bool is_over = false;;) {
+    if (spreads_version != spreads_version_) co_return FollowReply{.missing = missing_};
     FollowReply letter{.news = news_for(*listing), .missing = missing_, .has_listing = true};
     if (!letter.news.empty() || letter.missing != interest.missing || nudged_.contains(node) || is_over ||
         is_closed_)
@@ -156,13 +185,24 @@ Task<> ResultLogSet::tend() {
         outlet->result_log.drop_provisional();
         outlet->revise_at = {};
       }
-      trim(outlet->result_log, context_);
+      trim(*outlet);
       if (!outlet->audiences.empty()) bytes += outlet->result_log.memory_bytes();
     }
     std::erase_if(outlets_, [](const auto& outlet) { return outlet.second->audiences.empty(); });
     std::erase_if(listings_, [&](const auto& listing) { return listing.second->until < now; });
     if (keep_in_bounds(bytes) || lapsed > 0) on_demand_();
   } while (!outlets_.empty());
+}
+
+// Finals that have been delivered stay a while for subscribers that resume. The others go only for lack of
+// memory, and are then assembled again from their panes.
+void ResultLogSet::trim(Outlet& outlet) const {
+  const Instant now = context_.runtime.now();
+  const ViewMemory& memory = *context_.memory;
+  ResultLog& result_log = outlet.result_log;
+  result_log.trim(now - (memory.is_short() ? kFinalsKeptWhenShort : kFinalsKeptFor), 0, outlet.delivered());
+  result_log.trim(now - kFinalsKeptWhenShort,
+                  charge_.is_excessive() ? 0 : std::max(kViewBytesMax, memory.room_bytes() / 8));
 }
 
 // The largest views go without revisions. True if any does anew.

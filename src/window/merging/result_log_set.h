@@ -13,11 +13,15 @@ struct Outlet {
     bool wants_revisions = false;
     bool wants_changes = false;
     Instant until = Instant::max();
+    Timestamp delivered = kEndOfTime;
   };
 
   bool wants_revisions() const;
   bool wants_changes() const;
   int64_t subscribers() const;
+  // Some subscriber that keeps reading has yet to be sent the finals after this. So the log keeps them, and
+  // the mergers keep their panes.
+  Timestamp delivered() const;
 
   ResultLog result_log;
   Signal changed;
@@ -32,6 +36,8 @@ struct Outlet {
   // Followers may have provisional windows that the log lacks, from another merger or from before it was
   // crowded.
   bool has_unknown_revisions = false;
+  // On a subscriber's node: the newest revision that comes in pages, until its channel fetches it.
+  SharedWindowVersion paged_revision;
 };
 
 using SharedOutlet = std::shared_ptr<Outlet>;
@@ -44,6 +50,11 @@ class ResultLogSet {
   const std::map<ViewId, SharedOutlet>& outlets() const { return outlets_; }
   // The groups that results are waiting for, in order.
   const std::vector<partition::PartitionId>& missing() const { return missing_; }
+
+  // On every merger, whether or not it is among them: the shards that hold a view. Followers that took it to
+  // be on others start again, and the view gets a new outlet. Say Spread() of a view that has gone.
+  void set_spread(ViewId view, Spread spread);
+  Spread spread_of(ViewId view) const;
 
   // A new outlet starts where `seen` is.
   SharedOutlet follow(const Address& node, const Seen& seen, Instant until);
@@ -68,18 +79,22 @@ class ResultLogSet {
 
     uint64_t id;
     Instant until;
-    std::vector<Entry> entries;  // By view.
+    std::vector<Entry> entries;      // By view.
+    std::vector<ResultDelta> moved;  // The views that are not where the node takes them to be.
   };
 
   // Null if the request amends one that is not here.
   std::shared_ptr<const Listing> note(const Address& node, const Interest& interest);
   std::vector<ResultDelta> news_for(const Listing& listing) const;
   Task<> tend();
+  void trim(Outlet& outlet) const;
   bool keep_in_bounds(size_t bytes);
 
   const Context& context_;
   std::function<void()> on_demand_;
   std::map<ViewId, SharedOutlet> outlets_;
+  std::map<ViewId, Spread> spreads_;  // Unless they are all the shards.
+  uint64_t spreads_version_ = 0;
   std::vector<partition::PartitionId> missing_;
   std::map<Address, std::shared_ptr<Listing>> listings_;
   std::set<Address> nudged_;
@@ -88,8 +103,5 @@ class ResultLogSet {
   Charge charge_;
   TaskScope tasks_;
 };
-
-// Drops the finals that whoever keeps up has had, and more if memory is short.
-void trim(ResultLog& result_log, const Context& context);
 
 }  // namespace millrace::window

@@ -1,5 +1,7 @@
 #include "window/merging/sealed_panes.h"
 
+#include <xxhash.h>
+
 #include <ranges>
 
 namespace millrace::window {
@@ -14,9 +16,17 @@ size_t bytes_of(std::span<const PackedPane> panes) {
   return bytes;
 }
 
+Timestamp end_of(std::span<const OpenPiece> pieces) {
+  return pieces.empty() ? kBeginningOfTime : pieces.back().range.end;
+}
+
 }  // namespace
 
 size_t PaneCopy::bytes() const { return bytes_of(panes); }
+
+bool PanesHad::is_behind(Reach other, std::span<const OpenPiece> pieces) const {
+  return std::pair(reach, open_through) < std::pair(other, end_of(pieces));
+}
 
 Timestamp needed_once_sealed(const PaneSet& set, Timestamp sealed) {
   return sealed == kBeginningOfTime ? sealed : set.needed_from(sealed - kGrace);
@@ -30,12 +40,19 @@ Timestamp thinnable_once_sealed(const PaneSet& set, Timestamp sealed) {
 }
 
 Timestamp unexpired_from(const PaneSet& set, Timestamp begin, Timestamp cutoff) {
+  cutoff = set.whole_from(cutoff);
   return cutoff <= begin ? begin : set.between_edges(cutoff - 1us).end;
+}
+
+PaneSetId key_of(PaneSetId set, Shard part, Shard shard) {
+  if (part == shard) return set;  // As in 0.5.1, which has no other parts.
+  const std::array<uint32_t, 3> words{part.index, part.count, part.is_by_value};
+  return PaneSetId{XXH3_64bits_withSeed(words.data(), sizeof words, std::to_underlying(set))};
 }
 
 bool SealedPanes::drop_expired(Timestamp cutoff) {
   TimeRange& range = state_.range;
-  if (is_empty(range) || cutoff <= range.begin) return false;
+  if (is_empty(range) || set_->whole_from(cutoff) <= range.begin) return false;
   range.begin = std::min(unexpired_from(*set_, range.begin, cutoff), range.end);
   state_.changes.stale = state_.changes.stale.within(range);
   std::erase_if(panes_, [&](const PackedPane& pane) { return pane.range.begin < range.begin; });
@@ -44,13 +61,13 @@ bool SealedPanes::drop_expired(Timestamp cutoff) {
 
 SealedPanes SealedPanes::without_open() const {
   SealedPanes sealed = *this;
-  sealed.open_.reset();
+  sealed.pieces_.clear();
   std::erase_if(sealed.panes_, [&](const PackedPane& pane) { return pane.range.begin >= state_.range.end; });
   return sealed;
 }
 
 PanesHad SealedPanes::had() const {
-  PanesHad had{reach()};
+  PanesHad had{.reach = reach(), .open_through = end_of(pieces_)};
   std::ranges::merge(panes_ | std::views::transform(&PackedPane::id),
                      arriving_ | std::views::transform(&PackedPane::id), std::back_inserter(had.ids));
   return had;
@@ -59,7 +76,7 @@ PanesHad SealedPanes::had() const {
 size_t SealedPanes::memory_bytes() const { return bytes_of(panes_) + bytes_of(arriving_); }
 
 PaneCopy SealedPanes::copy_without(std::span<const PaneId> had, size_t bytes_max) const {
-  PaneCopy copy{.state = state_, .open = open_};
+  PaneCopy copy{.state = state_, .pieces = pieces_};
   copy.ids.reserve(panes_.size());
   for (size_t bytes = 0; const PackedPane& pane : panes_) {
     copy.ids.push_back(pane.id);
@@ -91,7 +108,7 @@ void SealedPanes::absorb(PaneCopy copy) {
   std::ranges::move(std::exchange(arriving_, {}), std::back_inserter(panes_));
   std::ranges::sort(panes_, by_id);
   state_ = is_whole ? std::move(copy.state) : SealedState();
-  open_ = is_whole ? std::move(copy.open) : std::nullopt;
+  pieces_ = is_whole ? std::move(copy.pieces) : std::vector<OpenPiece>();
   if (!is_whole) arriving_.swap(panes_);
 }
 

@@ -1,4 +1,4 @@
-// The sealed panes that a set's windows still need, and the open ones at the same cut, as they travel. Each
+// The sealed panes that a set's windows still need, and the open ones with their cuts, as they travel. Each
 // of a shard's three replicas has one, so a follower is warm without ever decoding a cell, and any replica
 // can fill another at no cost.
 //
@@ -6,7 +6,7 @@
 // side lacks, whether they were sealed, joined, thinned or added as deltas.
 #pragma once
 
-#include "window/source/protocol.h"
+#include "window/merging/open_time.h"
 
 namespace millrace::window {
 
@@ -18,6 +18,9 @@ struct ChangesHeld {
   ChangePositions positions;
   TimeRanges stale;     // Panes here lack some of those changes, and are to be read again.
   uint32_t purged = 0;  // They have no trace of the records that were removed through this restatement.
+  Since<8> since_8;
+  // Their finals lack some names of writes unless the clock's reading is at least this new. See Pulled.
+  uint64_t clock_version = 0;
 };
 
 // How far some sealed panes go. Of two, the greater is the more use.
@@ -47,13 +50,18 @@ struct PaneCopy {
   std::vector<PaneId> ids;        // Of all its panes, in order.
   std::vector<PackedPane> panes;  // Those that the taker lacks, or the first of them.
   Since<8> since_8;
-  std::optional<OpenPanes> open;  // If some of the panes follow the sealed ones.
+  std::vector<OpenPiece> pieces;  // As in OpenStatus, if it has open panes.
 };
 
 // What a replica has, as it tells one that it copies from.
 struct PanesHad {
+  // Whether panes that go so far would be of more use.
+  bool is_behind(Reach other, std::span<const OpenPiece> pieces) const;
+
   Reach reach;
   std::vector<PaneId> ids;  // In order.
+  Since<8> since_8;
+  Timestamp open_through = kBeginningOfTime;
 };
 
 // Where the panes start that must be kept, once the set is sealed through `sealed`.
@@ -64,15 +72,21 @@ Timestamp thinnable_once_sealed(const PaneSet& set, Timestamp sealed);
 // pane that counts an expired record serves no window, and no erasure could take that record out of it.
 Timestamp unexpired_from(const PaneSet& set, Timestamp begin, Timestamp cutoff);
 
+// Names one part of a set in a shard's files and messages, so that none is taken for another.
+PaneSetId key_of(PaneSetId set, Shard part, Shard shard);
+
 class SealedPanes {
  public:
-  explicit SealedPanes(SharedPaneSet set) : set_(std::move(set)) {}
+  explicit SealedPanes(const SharedPaneSet& set) : SealedPanes(set, set->id) {}
+  SealedPanes(SharedPaneSet set, PaneSetId key) : set_(std::move(set)), key_(key) {}
 
   const SharedPaneSet& set() const { return set_; }
+  PaneSetId key() const { return key_; }  // See key_of().
   const SealedState& state() const { return state_; }
   Reach reach() const { return state_.reach(); }
   std::span<const PackedPane> panes() const { return panes_; }  // By id.
   PanesHad had() const;
+  bool is_ahead_of(const PanesHad& other) const { return other.is_behind(reach(), pieces_); }
   size_t memory_bytes() const;
 
   // What a replica that has those panes lacks, or the first `bytes_max` or so of it.
@@ -86,8 +100,9 @@ class SealedPanes {
 
  private:
   SharedPaneSet set_;
+  PaneSetId key_;
   SealedState state_;
-  std::optional<OpenPanes> open_;
+  std::vector<OpenPiece> pieces_;
   std::vector<PackedPane> panes_;
   std::vector<PackedPane> arriving_;  // By id.
 };

@@ -1,6 +1,7 @@
 #include "window/merging/shard_combiner.h"
 
 #include "base/exertion.h"
+#include "base/stoppable.h"
 #include "base/unexpected.h"
 #include "window/definition/allowance.h"
 #include "window/definition/marks.h"
@@ -16,11 +17,23 @@ constexpr Duration kTick = 1s;
 constexpr Duration kDemandPause = 5ms;
 // An erasure makes a revision due at once, so one that has not come by then is held up.
 constexpr Duration kWithdrawAfter = 10s;
-constexpr size_t kUnjoinedBytesMax = size_t{64} << 20;
+constexpr size_t kUnjoinedChangesBytesMax = size_t{64} << 20;
+// While a view's shards disagree on where it is, they are asked again this often.
+constexpr Duration kMovePause = 200ms;
 
-// Each would be recomputed from the table, just when a merger is behind. So a few are not worth dropping.
-bool must_drop_finals(const Context& context, size_t bytes) {
-  return context.memory->is_short() && bytes > context.memory->room_bytes() / 8;
+bool is_large(const Context& context, const ResultDelta& news) {
+  return news.bytes() > std::min(context.tuning.small_news_bytes_max, context.memory->limit_bytes / 8192);
+}
+
+// Whether several mergers share the work of sending it to each node that asks.
+bool is_spread(const ResultDelta& news) {
+  const auto has_parts = [](const SharedWindowVersion& one) { return one->pieces.size() > 1; };
+  return std::ranges::any_of(news.finals, has_parts) || std::ranges::any_of(news.provisional, has_parts);
+}
+
+bool has_changes_ahead(const ResultLog& result_log) {
+  Stamp place = 0;
+  return result_log.next_changes(result_log.restated(), place) != nullptr;
 }
 
 // This takes a view's top, and computes its outputs.
@@ -30,6 +43,17 @@ ResultDelta with_rows(const View& view, ResultDelta news) {
     window_version = decoded(view, *window_version);
   for (SharedRowChanges& changes : news.changes) changes = decoded(view, *changes);
   return news;
+}
+
+// It has no rows yet, so it must not get into the log.
+void set_paged_revision_aside(ResultDelta& news, Outlet& outlet) {
+  SharedWindowVersion& paged = outlet.paged_revision;
+  if (news.last_loss != outlet.result_log.last_loss()) paged = nullptr;
+  for (const SharedWindowVersion& one : news.provisional) {
+    if (paged && paged->result.window == one->result.window) paged = nullptr;
+    if (one->is_paged()) paged = one;
+  }
+  std::erase_if(news.provisional, std::mem_fn(&WindowVersion::is_paged));
 }
 
 }  // namespace
@@ -82,7 +106,6 @@ void ShardCombiner::wake() {
 }
 
 Task<> ShardCombiner::run() {
-  size_t bytes = 0;  // Of what waits to be joined.
   for (Instant tick_at;;) {
     if (!is_woken_) co_await woken_.wait_until(parts_.empty() ? context_.runtime.now() + 1h : tick_at);
     if (has_new_demand_) co_await sleep(context_.runtime, kDemandPause);
@@ -99,19 +122,25 @@ Task<> ShardCombiner::run() {
     co_await join_changed();
     if (context_.runtime.now() < tick_at) continue;
     tick_at = context_.runtime.now() + kTick;
-    const size_t bytes_max = must_drop_finals(context_, std::exchange(bytes, 0)) ? 0 : kUnjoinedBytesMax;
+    // Only a merger of 0.5.1 sends finals to a copy that is full.
+    const bool drops_finals = charge_.is_excessive();
+    size_t bytes = 0;
     for (auto& [id, parts] : parts_) {
-      for (ResultLog& copy : parts.copies) {
-        copy.trim(context_.runtime.now(), bytes_max / sources_.size());
-        bytes += copy.memory_bytes();
-      }
+      parts.copies.trim(context_.runtime.now(), drops_finals ? 0 : kUnjoinedChangesBytesMax,
+                        drops_finals ? kEndOfTime : kBeginningOfTime);
+      bytes += parts.copies.memory_bytes();
     }
     charge_.set(bytes);
   }
 }
 
 void ShardCombiner::choose_sources() {
-  const auto wanted = sources_for(context_, table_, audience_);
+  auto wanted = sources_for(context_, table_, For::kBranch);
+  shard_count_ = wanted.size();
+  const partition::Branches& branches = context_.router.branches(*context_.router.table(table_));
+  if (audience_ == For::kThisNode && shard_count_ > 0 && !branches.is_flat())
+    wanted.push_back(sources_for(context_, table_, audience_).at(0));
+  bypasses_combiner_ = !branches.is_wide();  // Or each merger would have a link to every node.
   const auto is_same = [](const Source& source, const auto& other) {
     return source.group == other.first && source.role.shard == other.second.shard;
   };
@@ -126,22 +155,75 @@ void ShardCombiner::choose_sources() {
 }
 
 void ShardCombiner::follow_demand() {
-  std::erase_if(parts_, [&](const auto& parts) { return !log_set_.outlets().contains(parts.first); });
+  std::vector<ViewId> gone;
+  for (const ViewId id : std::views::keys(parts_)) {
+    if (!log_set_.outlets().contains(id)) gone.push_back(id);
+  }
+  for (const ViewId id : gone) {
+    stop_following(id);
+    parts_.erase(id);
+  }
+  moving_ = nullptr;
   for (const auto& [id, outlet] : log_set_.outlets()) {
-    const ResultLog& whole = outlet->result_log;
-    const ResultLog start(whole.through(), whole.restated(), whole.last_loss());
-    Parts& parts = parts_.try_emplace(id, std::vector(sources_.size(), start)).first->second;
-    // What was dropped while nobody wanted it must be joined again.
-    if (!outlet->wants_revisions() || outlet->result_log.provisional().empty()) parts.joined.clear();
-    if (!outlet->wants_revisions()) std::ranges::for_each(parts.copies, &ResultLog::drop_provisional);
-    parts.has_new_revisions = true;
+    if (sources_.empty()) break;
+    if (!parts_.contains(id))
+      start(id, outlet->result_log, sources_.size() > shard_count_ ? std::nullopt : std::optional(Spread()));
+    parts_.at(id).copies.follow_demand(*outlet);
     changed_.insert(id);
   }
   demand_.notify();
-  for (Source& source : sources_) {
-    source.listing_due_at = context_.runtime.now();
-    if (!source.asked.empty()) context_.rpc.send(source.asked, Nudge{source.role});
+  for (Source& source : sources_) ask_again(source);
+}
+
+ShardCombiner::Parts& ShardCombiner::start(ViewId view, const ResultLog& whole,
+                                           std::optional<Spread> spread) {
+  const size_t first = spread ? spread->first : shard_count_;
+  const size_t count = spread ? spread->width_among(shard_count_) : 1;
+  for (Source& source : std::span(sources_).subspan(first, count)) {
+    source.views.insert(view);
+    source.unlisted.insert(view);
   }
+  return parts_
+      .try_emplace(view, first,
+                   ShardCopies(spread.value_or(Spread()), count, whole, context_.tuning.unjoined_bytes_max))
+      .first->second;
+}
+
+void ShardCombiner::stop_following(ViewId view) {
+  for (Source& source : sources_) {
+    source.views.erase(view);
+    source.full.erase(view);
+  }
+}
+
+// Only when all that its copies can give is in the log. Shards take up a view's new spread at different
+// moments, so it may go back and forth until they agree.
+void ShardCombiner::move(ViewId view, ResultLog& whole) {
+  const Instant now = context_.runtime.now();
+  const Parts& parts = parts_.at(view);
+  if (now < parts.moves_from) {
+    if (!moving_)
+      moving_ = context_.runtime.after(kMovePause, [this] {
+        has_new_demand_ = true;
+        wake();
+      });
+    return;
+  }
+  // The new mergers' row changes need not lead on from the versions that the old ones gave out.
+  if (parts.has_given_finals && parts.first_source < shard_count_)
+    whole.narrow_cover({.covered_after = whole.through()});
+  const Spread spread = parts.next.value();
+  stop_following(view);
+  parts_.erase(view);
+  start(view, whole, spread).moves_from = now + kMovePause;
+  has_new_demand_ = true;
+  wake();
+}
+
+void ShardCombiner::ask_again(Source& source) {
+  source.listing_due_at = context_.runtime.now();
+  if (const Address asked = std::exchange(source.asked, {}); !asked.empty())
+    context_.rpc.send(asked, Nudge{source.role});
 }
 
 Follow ShardCombiner::request_to(size_t index) {
@@ -150,13 +232,13 @@ Follow ShardCombiner::request_to(size_t index) {
   // So a request that has to be repeated lists all.
   std::optional<std::vector<ViewId>> views = std::exchange(source.to_amend, {});
   // Only a whole list can leave a view out, whose news would otherwise be sent again and again.
-  const auto is_followed = [this](ViewId id) {
-    return parts_.contains(id) && log_set_.outlets().contains(id);
+  const auto is_followed = [&](ViewId id) {
+    return source.views.contains(id) && log_set_.outlets().contains(id);
   };
   const bool amends = views && now < source.listing_due_at && std::ranges::all_of(*views, is_followed);
   if (!amends) {
-    const auto all = std::views::keys(parts_);
-    views.emplace(all.begin(), all.end());
+    views.emplace(source.views.begin(), source.views.end());
+    source.unlisted.clear();
     source.listing = context_.runtime.random();
     source.listing_due_at = now + kListedEvery;
   }
@@ -164,9 +246,13 @@ Follow ShardCombiner::request_to(size_t index) {
   for (const ViewId id : *views) {
     const auto outlet = log_set_.outlets().find(id);
     if (outlet == log_set_.outlets().end()) continue;
-    Seen& seen = request.interest.views.emplace_back(parts_.at(id).copies[index].seen(
-        id, outlet->second->wants_revisions(), outlet->second->wants_changes()));
-    seen.subscribers = outlet->second->subscribers();
+    const Parts& parts = parts_.at(id);
+    const Seen& seen = request.interest.views.emplace_back(
+        parts.copies.seen(index - parts.first_source, id, *outlet->second));
+    source.full.erase(id);
+    if (!seen.is_full) continue;
+    source.full.insert(id);
+    ++context_.runtime.metrics()["window_finals_held_back_total"];
   }
   return request;
 }
@@ -175,7 +261,11 @@ Task<> ShardCombiner::follow(size_t index) {
   Runtime& runtime = context_.runtime;
   Source& source = sources_[index];
   for (Instant heard_at = runtime.now();;) {
-    for (; parts_.empty(); heard_at = runtime.now()) co_await demand_.wait();
+    for (; source.views.empty(); heard_at = runtime.now()) {
+      source.missing.clear();
+      note_missing();
+      co_await demand_.wait();
+    }
     try {
       const auto make_request = [&] {
         source.asked = context_.router.leader(*context_.router.table(table_), source.group);
@@ -188,14 +278,7 @@ Task<> ShardCombiner::follow(size_t index) {
         heard_at = runtime.now();
         source.missing = std::move(letter->missing);
         if (letter->has_listing) source.to_amend.emplace();
-        for (ResultDelta& news : letter->news) {
-          if (source.to_amend) source.to_amend->push_back(news.view);
-          const auto parts = parts_.find(news.view);
-          if (parts == parts_.end()) continue;
-          changed_.insert(news.view);
-          parts->second.has_new_revisions |= !news.provisional.empty();
-          parts->second.copies[index].apply(std::move(news), runtime.now());
-        }
+        for (ResultDelta& news : letter->news) take(index, std::move(news));
         if (!changed_.empty()) wake();
       } else if (runtime.now() - heard_at > kLostAfter) {
         source.missing = {to_blame(context_, table_, source.group)};
@@ -212,12 +295,44 @@ Task<> ShardCombiner::follow(size_t index) {
   }
 }
 
+void ShardCombiner::take(size_t index, ResultDelta news) {
+  Source& source = sources_[index];
+  const ViewId id = news.view;
+  context_.runtime.metrics()["window_result_bytes_received_total"] += news.bytes();
+  if (source.to_amend) source.to_amend->push_back(id);
+  if (!source.views.contains(id) || source.unlisted.contains(id)) return;
+  changed_.insert(id);
+  Parts& parts = parts_.at(id);
+  if (const Spread spread = news.spread; spread != parts.copies.spread()) {
+    stop_following(id);
+    // This node may have yet to hear of some of those shards.
+    parts.next = spread.first + spread.width <= shard_count_ ? spread : Spread();
+    return;
+  }
+  if (index == shard_count_ && bypasses_combiner_ && is_large(context_, news) && is_spread(news) &&
+      news.changes.empty()) {
+    const auto outlet = log_set_.outlets().find(id);
+    // The mergers would repeat the row changes that are ahead of the log.
+    if (outlet != log_set_.outlets().end() && !has_changes_ahead(outlet->second->result_log)) {
+      ++context_.runtime.metrics()["window_combiners_bypassed_total"];
+      stop_following(id);
+      parts.next.emplace();
+    }
+  }
+  parts.copies.take(index - parts.first_source, std::move(news), context_.runtime.now());
+}
+
 void ShardCombiner::note_missing() {
   std::set<partition::PartitionId> missing;
   for (const Source& source : sources_) missing.insert(source.missing.begin(), source.missing.end());
   if (std::ranges::equal(missing, log_set_.missing())) return;
   log_set_.set_missing({missing.begin(), missing.end()});
   for (const auto& [id, outlet] : log_set_.outlets()) label(*outlet);
+}
+
+void ShardCombiner::revise(Outlet& outlet, SharedWindowVersion window_version) const {
+  outlet.result_log.revise(std::move(window_version));
+  label(outlet);
 }
 
 // Being incomplete is said of the view, so it costs the mergers nothing, and needs none of them.
@@ -260,12 +375,23 @@ Task<> ShardCombiner::join_changed() {
   for (const ViewId id : std::exchange(changed_, {})) {
     const auto outlet = log_set_.outlets().find(id);
     const auto parts = parts_.find(id);
-    if (outlet == log_set_.outlets().end() || parts == parts_.end() || sources_.empty()) continue;
-    if (parts->second.ranking.size() > 0) continue;
+    if (outlet == log_set_.outlets().end() || parts == parts_.end()) continue;
+    if (parts->second.decoding.size() > 0) continue;
     if (audience_ == For::kThisNode && !views.emplace(id, context_.views.find(id)).first->second) continue;
     const ResultLog& whole = outlet->second->result_log;
     ResultDelta news = join(id, parts->second, whole);
-    if (is_new(news, whole.seen(id, false, false))) all.push_back(std::move(news));
+    if (!is_new(news, whole.seen(id, false, false))) {
+      if (parts->second.next) move(id, outlet->second->result_log);
+    } else if (audience_ == For::kThisNode && !views.at(id)->ranking && is_large(context_, news)) {
+      parts->second.decoding.spawn(decode_alone(views.at(id), std::move(news)));
+    } else {
+      all.push_back(std::move(news));
+    }
+  }
+  for (const ResultDelta& news : all) {
+    if (!parts_.at(news.view).next) continue;
+    changed_.insert(news.view);
+    wake();
   }
   if (all.empty()) co_return;
   if (audience_ == For::kBranch) {
@@ -286,13 +412,25 @@ Task<> ShardCombiner::join_changed() {
   for (size_t i = 0; i < all.size(); ++i) {
     const ViewId id = all[i].view;
     quick[i] ? apply(std::move(*quick[i]))
-             : parts_.at(id).ranking.spawn(decode_alone(views.at(id), std::move(all[i])));
+             : parts_.at(id).decoding.spawn(decode_alone(views.at(id), std::move(all[i])));
   }
 }
 
+ResultDelta ShardCombiner::join(ViewId view, Parts& parts, const ResultLog& whole) {
+  ResultDelta news = parts.copies.join(view, whole);
+  parts.has_given_finals |= news.through > whole.through();
+  for (size_t shard = 0; shard < parts.copies.count(); ++shard) {
+    Source& source = sources_[parts.first_source + shard];
+    if (!parts.copies.is_full(shard) && source.full.erase(view) > 0) ask_again(source);
+  }
+  return news;
+}
+
 Task<> ShardCombiner::decode_alone(SharedView view, ResultDelta news) {
-  apply(co_await context_.slow_work->run(Priority::kPane,
-                                         [view, news = std::move(news)] { return with_rows(*view, news); }));
+  const Priority priority = news.finals.empty() ? Priority::kRevision : Priority::kPane;
+  const auto decode = [view, news = std::move(news)] { return with_rows(*view, news); };
+  apply(co_await (view->ranking ? context_.slow_work->run(Priority::kPane, decode)
+                                : offload_stoppable(context_.runtime, priority, decode)));
   changed_.insert(view->id());
   wake();
 }
@@ -302,77 +440,11 @@ void ShardCombiner::apply(ResultDelta news) {
   if (outlet == log_set_.outlets().end()) return;
   ResultLog& result_log = outlet->second->result_log;
   const Timestamp before = result_log.through();
+  if (audience_ == For::kThisNode) set_paged_revision_aside(news, *outlet->second);
   result_log.apply(std::move(news), context_.runtime.now());
   if (result_log.through() > before) log_milestone("combined", result_log.through());
   label(*outlet->second);
   log_set_.announce();
-}
-
-// A window is joined when every shard has passed it.
-ResultDelta ShardCombiner::join(ViewId view, Parts& parts, const ResultLog& whole) {
-  ResultDelta news{view, kBeginningOfTime, kEndOfTime, UINT32_MAX, parts.copies[0].last_loss()};
-  for (const ResultLog& copy : parts.copies) {
-    if (copy.last_loss() != news.last_loss) return {view, kBeginningOfTime, kBeginningOfTime};
-    news.restated = std::min(news.restated, copy.restated());
-    news.cover.narrow({copy.exact_after(), copy.covered_after()});
-    news.from = std::max(news.from, copy.from());
-    news.through = std::min(news.through, copy.through());
-    news.revised_from = std::max(news.revised_from, copy.revised_from());
-    news.is_suspended |= copy.is_suspended();
-  }
-  if (news.last_loss == whole.last_loss()) news.from = std::max(news.from, whole.through());
-  news.from = std::min(news.from, news.through);
-
-  std::map<Timestamp, std::vector<SharedWindowVersion>> finals;
-  for (size_t source = 0; source < parts.copies.size(); ++source) {
-    ResultLog& copy = parts.copies[source];
-    for (Timestamp end = news.from; SharedWindowVersion window_version = copy.final_after(end);) {
-      end = window_version->result.window.end;
-      if (end > news.through) break;
-      finals.try_emplace(end, parts.copies.size()).first->second[source] = std::move(window_version);
-    }
-    copy.drop_finals_through(news.through);
-  }
-  for (const auto& [end, shards] : finals) {
-    if (news.finals.emplace_back(joined(shards))->is_consistent()) continue;
-    // Subscribers read the windows that the log has skipped.
-    news.finals.clear();
-    news.from = end;
-  }
-  std::vector<std::vector<SharedRowChanges>> changes;
-  changes.reserve(parts.copies.size());
-  for (ResultLog& copy : parts.copies) changes.push_back(copy.take_changes(news.restated));
-  news.changes = joined(changes, news.cover.covered_after);
-  for (const SharedRowChanges& some : news.changes) {
-    if (some->is_ahead()) news.cover.narrow({some->last});
-  }
-  join_revisions(parts, news);
-  return news;
-}
-
-// Every shard revises a window when it gains a record, so waiting for all makes one revision of each round.
-void ShardCombiner::join_revisions(Parts& parts, ResultDelta& news) {
-  parts.joined.erase(parts.joined.begin(), parts.joined.upper_bound(news.through));
-  if (!std::exchange(parts.has_new_revisions, false)) return;
-  for (const auto& [end, first] : parts.copies[0].provisional()) {
-    std::vector<SharedWindowVersion> shards;
-    std::vector<Basis> bases;
-    for (const ResultLog& copy : parts.copies) {
-      const auto found = copy.provisional().find(end);
-      if (found == copy.provisional().end()) break;
-      bases.push_back(shards.emplace_back(found->second)->basis);
-    }
-    std::vector<Basis>& last = parts.joined[end];
-    if (shards.size() < parts.copies.size() || bases == last) continue;
-    const bool agree = std::ranges::all_of(bases, [&](const Basis& basis) {
-      return basis.records == bases[0].records && basis.is_whole == bases[0].is_whole;
-    });
-    if (!agree && !last.empty() && !std::ranges::equal(bases, last, std::not_equal_to())) continue;
-    SharedWindowVersion all = joined(shards);
-    if (all->basis.is_whole && !all->is_consistent()) continue;
-    last = std::move(bases);
-    news.provisional.push_back(std::move(all));
-  }
 }
 
 }  // namespace millrace::window

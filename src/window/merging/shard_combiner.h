@@ -2,10 +2,11 @@
 //
 // In a small cluster each node follows every merger itself. In a large one only the combiner of each branch
 // does, and the other nodes follow that. So a merger's load depends neither on subscribers nor on failures.
-// Pieces pass through a branch's combiner as they were encoded.
+// Pieces pass through a branch's combiner as they were encoded. A view whose results are large gains nothing
+// by that, and its subscribers' nodes follow the mergers for it.
 #pragma once
 
-#include "window/merging/result_log_set.h"
+#include "window/merging/shard_copies.h"
 
 namespace millrace::window {
 
@@ -19,12 +20,16 @@ class ShardCombiner {
 
   // Its result logs are of whole views. For this node, their window versions are decoded.
   ResultLogSet& log_set() { return log_set_; }
+  // With the rows of an Outlet::paged_revision.
+  void revise(Outlet& outlet, SharedWindowVersion window_version) const;
 
  private:
   // A role that it follows.
   struct Source {
     partition::PartitionId group;
     Role role;
+    std::set<ViewId> views;
+    std::set<ViewId> unlisted;  // Those of which an answer that is on its way tells nothing.
     std::vector<partition::PartitionId> missing;
     Address asked;  // While a request waits there.
     // The last list of all views that it was sent. While it is known to have that, requests list only the
@@ -32,29 +37,36 @@ class ShardCombiner {
     uint64_t listing = 0;
     Instant listing_due_at;
     std::optional<std::vector<ViewId>> to_amend;
+    std::set<ViewId> full;  // The views of which it has been told to send no finals.
   };
 
-  // One view, as each source has it.
+  // One view, as each of its sources has it.
   struct Parts {
-    std::vector<ResultLog> copies;
-    // What the provisional windows were last joined from, by end.
-    std::map<Timestamp, std::vector<Basis>> joined;
-    bool has_new_revisions = true;
-    TaskScope ranking;  // Of news that was too slow to decode with the others'. More waits for it.
+    size_t first_source;
+    ShardCopies copies;
+    bool has_given_finals = false;
+    std::optional<Spread> next;  // The mergers that it is to be followed at instead.
+    Instant moves_from;
+    TaskScope decoding;  // News that would hold up the other views'. More waits for it.
   };
 
   void wake();
   Task<> run();
   void choose_sources();
   void follow_demand();
+  // At the mergers of `spread`, or else at the branch's combiner.
+  Parts& start(ViewId view, const ResultLog& whole, std::optional<Spread> spread);
+  void move(ViewId view, ResultLog& whole);
+  void stop_following(ViewId view);
+  void ask_again(Source& source);
   Task<> follow(size_t source);
   Follow request_to(size_t index);
+  void take(size_t index, ResultDelta news);
   void note_missing();
   Task<> join_changed();
+  ResultDelta join(ViewId view, Parts& parts, const ResultLog& whole);
   Task<> decode_alone(SharedView view, ResultDelta news);
   void apply(ResultDelta news);
-  static ResultDelta join(ViewId view, Parts& parts, const ResultLog& whole);
-  static void join_revisions(Parts& parts, ResultDelta& news);
   void label(Outlet& outlet) const;
   void withdraw_behind_erasure();
 
@@ -62,7 +74,9 @@ class ShardCombiner {
   partition::TableId table_;
   For audience_;
   ResultLogSet log_set_;
-  std::vector<Source> sources_;
+  std::vector<Source> sources_;  // The mergers by shard, and then the branch's combiner if it uses one.
+  size_t shard_count_ = 0;
+  bool bypasses_combiner_ = false;  // For large views.
   std::map<ViewId, Parts> parts_;
   std::set<ViewId> changed_;
   uint32_t erasure_ = 0;  // The last that it knew of at `erasure_noted_at_`.
@@ -71,6 +85,7 @@ class ShardCombiner {
   bool is_woken_ = false;
   Signal woken_;
   Signal demand_;
+  Timer moving_;  // While some view waits to move.
   Charge charge_;
   TaskScope following_;
   TaskScope tasks_;

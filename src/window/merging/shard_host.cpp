@@ -24,6 +24,11 @@ ShardHost::ShardHost(const Context& context) : context_(context) {
       context.rpc.serve<PurgePanes>([this](const Caller&, PurgePanes request) { return purge(request); }),
       context.rpc.serve<GetLayout>(
           [this](const Caller&, GetLayout request) { return answer_layout(request); }),
+      context.rpc.listen<LayoutChanged>([this](const Address&, LayoutChanged message) {
+        for (const auto& [key, replica] : replicas_) {
+          if (key.first == message.table) replica->ask_for_layout();
+        }
+      }),
       context.rpc.serve<CopyPanes>(
           [this](const Caller&, CopyPanes request) { return answer_copy(std::move(request)); })};
   tasks_.spawn(run());
@@ -153,7 +158,7 @@ Task<GetLayout::Reply> ShardHost::answer_layout(GetLayout request) const {
 
 Task<CopyPanes::Reply> ShardHost::answer_copy(CopyPanes request) const {
   const std::shared_ptr<ShardReplica> replica = find(request.table, request.shard.index);
-  co_return replica ? replica->answer(request) : CopyPanes::Reply();
+  co_return replica ? co_await replica->answer(std::move(request)) : CopyPanes::Reply();
 }
 
 }  // namespace millrace::window

@@ -16,8 +16,11 @@ class ShardHost {
   Task<typename Request::Reply> answer(Address node, Request request) {
     const Role role = request.role;
     typename Request::Reply reply;
-    if (const std::shared_ptr<ShardLeader> shard_leader = find_shard_leader(role))
+    if (const std::shared_ptr<ShardLeader> shard_leader = find_shard_leader(role)) {
+      if constexpr (std::is_same_v<Request, Follow>)
+        find(role.table, role.shard->index)->compare_spreads(node, request.interest.views);
       reply.answer = co_await shard_leader->answer(std::move(node), std::move(request));
+    }
     if (!reply.answer) reply.ask_instead = leader_of(role.table, role.shard->index);
     co_return reply;
   }

@@ -8,6 +8,7 @@
 #include "window/definition/milestone.h"
 #include "window/definition/variants.h"
 #include "window/merging/removals.h"
+#include "window/panes/sweep.h"
 #include "window/source/survey.h"
 
 namespace millrace::window {
@@ -16,13 +17,6 @@ namespace {
 // A refresh then does without the partitions that have no leader. Other rounds wait for them.
 constexpr Duration kRefreshPatience = 3s;
 constexpr Duration kSealPatience = 24h;
-// Of all the shards' pieces of one window. Beyond it they are fetched in pages.
-constexpr size_t kWindowVersionBytesMax = size_t{64} << 20;
-// With more, a final takes a second and a pane nears the limit of a message, so the table asks for more
-// shards.
-constexpr size_t kShardGroupsMax = 4'000'000;
-// New shards add to the work for a while, so a table whose finals are later than this does not ask for them.
-constexpr Duration kSplitsWithin = 5s;
 // What a group takes while a window is assembled, beside its sums: if it gives a row, and if it seldom does.
 constexpr size_t kRowBytes = 88;
 constexpr size_t kTestedRowBytes = 16;
@@ -31,10 +25,7 @@ constexpr size_t kPolledSetsMax = 100;
 // Between a busy table's revisions while a node is short of processors. With the wait for a slice,
 // subscribers then get one at least every 30 s.
 constexpr Duration kOverloadedPeriod = 15s;
-constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kConfirmationPause = 500ms;
-// Or the rounds of other readers would take the shards apart again.
-constexpr Duration kTogetherFor = 2s;
 
 // About what it takes to assemble a window of these views.
 size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
@@ -59,19 +50,20 @@ std::set<uint32_t> views_of_readers(const catalog::State& state, partition::Tabl
 
 }  // namespace
 
-ShardLeader::Set::Set(SharedPaneSet set_in, Restater::Shared& shared, size_t piece_bytes_max, Shard shard,
+ShardLeader::Set::Set(SharedPaneSet set_in, Restater::Shared& shared, size_t piece_bytes_max, Shard part,
                       bool can_regroup)
     : set(std::move(set_in)),
+      part(part),
       cost(shared.context.costs->of(set->def.table, set->id)),
       panes(std::make_shared<MergedPanes>(set, shared.context.runtime.random() / 2 + 1,
-                                          shard.count > 1 && can_regroup,
-                                          shard.count > 1 && !set->dimensions.empty())),
+                                          part.count > 1 && (can_regroup || part.is_by_value),
+                                          part.count > 1 && !set->dimensions.empty(), part.is_by_value)),
       holding(panes->holding()),
       publisher(shared.context, shared.log_set, piece_bytes_max, cost),
-      restater(shared),
+      restater(shared, piece_bytes_max),
       edits(shared.context.runtime, 1),
       revisions(shared.context.runtime, 1),
-      charge(shared.context) {}
+      charge(shared.context, Charge::For::kPanes) {}
 
 ShardLeader::ShardLeader(const Context& context, partition::TableId table, Shard shard, Listener listener)
     : context_(context),
@@ -80,14 +72,14 @@ ShardLeader::ShardLeader(const Context& context, partition::TableId table, Shard
       listener_(std::move(listener)),
       clock_(context.partitions.clock(table)),
       metrics_(context.partitions.find(table)->metrics(table)),
-      piece_bytes_max_(std::min(kWindowVersionBytesMax, context.memory->limit_bytes / 8) / shard.count),
+      window_bytes_max_(std::min(context.tuning.window_bytes_max, context.memory->limit_bytes / 8)),
       merger_(table, shard, context.tuning),
       log_set_(context,
                [this] {
                  has_new_demand_ = true;
                  wake();
                }),
-      restating_{context, log_set_, piece_bytes_max_, [this] { wake(); }},
+      restating_{context, log_set_, [this] { wake(); }},
       pages_(context),
       woken_(context.runtime),
       stepped_(context.runtime),
@@ -117,7 +109,7 @@ PullPlanner::Moment ShardLeader::moment() const {
           clock_->reading(),
           {clock_->time().earliest.time_since_epoch() - now.time_since_epoch(),
            std::max<Duration>(10ms, 1ms * nodes)},
-          table ? read_mark_of(clock_->reading(), table->options.lateness) : kBeginningOfTime,
+          table ? ReadMarks::of(clock_->reading(), table->options.lateness) : ReadMarks(),
           context_.memory->limit_bytes / 4};
 }
 
@@ -126,29 +118,35 @@ void ShardLeader::wake() {
   woken_.notify();
 }
 
-void ShardLeader::add(const SharedPaneSet& set) {
+void ShardLeader::add(const SharedPaneSet& set, Shard part) {
   const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, table_);
-  sets_[set->id] =
-      std::make_shared<Set>(set, restating_, piece_bytes_max_, shard_, !table || set->can_regroup(*table));
-  merger_.add(set);
+  sets_[set->id] = std::make_shared<Set>(set, restating_, window_bytes_max_ / part.count, part,
+                                         !table || set->can_regroup(*table));
+  merger_.add(set, part);
 }
 
 void ShardLeader::remove(PaneSetId id) {
-  sets_.extract(id).mapped()->restater.stop();
+  const SharedSet set = std::move(sets_.extract(id).mapped());
+  set->restater.stop();
+  for (const ViewId view : std::exchange(set->views, {})) members_.erase(view);
   rounds_apart_.erase(id);
   merger_.remove(id);
   set_removed_.notify();
 }
 
-void ShardLeader::assign(const std::map<ViewId, ViewInSet>& members) {
+void ShardLeader::assign(const std::map<ViewId, ViewInSet>& members, size_t set_count) {
+  merger_.set_table_sets(table_sets_ = set_count);
   has_new_members_ |= !members.empty();
   std::set<PaneSetId> touched;
   for (const auto& [id, member] : members) {
     const auto old = members_.extract(id);
     without_set_.erase(id);
-    if (old && old.mapped().set) sets_.at(*touched.insert(*old.mapped().set).first)->views.erase(id);
+    if (old && old.mapped().set && sets_.contains(*old.mapped().set))
+      sets_.at(*touched.insert(*old.mapped().set).first)->views.erase(id);
+    log_set_.set_spread(id, member.spread);
     if (!member.view) continue;
     members_.emplace(id, member);
+    if (!member.spread.has(shard_.index)) continue;
     const auto outlet = log_set_.outlets().find(id);
     if (old && outlet != log_set_.outlets().end() &&
         member.view->revise_every() < old.mapped().view->revise_every())
@@ -159,6 +157,7 @@ void ShardLeader::assign(const std::map<ViewId, ViewInSet>& members) {
     }
     Set& set = *sets_.at(*touched.insert(*member.set).first);
     set.views.insert(id);
+    if (set.part.is_by_value) members_.at(id).binding = for_share_of_values(*member.binding);
     if (old && old.mapped().set != member.set) set.restater.doubt(set.holding);
   }
   const std::set<uint32_t> readers = views_of_readers(*context_.catalog.state(), table_);
@@ -174,6 +173,7 @@ void ShardLeader::assign(const std::map<ViewId, ViewInSet>& members) {
 
 void ShardLeader::restore(const SealedPanes& sealed_set) {
   const PaneSetId id = sealed_set.set()->id;
+  if (!sealed_set.panes().empty()) sets_.at(id)->followers_known_at = context_.runtime.now() + kWaitMax;
   tasks_.spawn(apply(sets_.at(id), merger_.restore(id, sealed_set.copy_without({}), moment())));
   wake();
 }
@@ -353,21 +353,6 @@ Task<Result<Pulled>> ShardLeader::pull_for(const PullPlanner::Round& round) {
   co_return co_await outcome;
 }
 
-// A set is shed once it has more than half the room. An answer that would take it far past that is not
-// unpacked.
-void ShardLeader::refuse_excess(const PullPlanner::Round& round, Pulled& pulled) const {
-  for (size_t i = 0; i < pulled.sets.size(); ++i) {
-    const auto set = sets_.find(round.pull.sets[i].set->id);
-    const PanesFound& found = pulled.sets[i];
-    if (set == sets_.end() || found.bytes() == 0) continue;
-    const Panes& held = *set->second->holding.panes;
-    if (held.memory_bytes + bytes_to_unpack(held, found.panes) + bytes_to_unpack(held, found.changes.deltas) +
-            bytes_to_unpack(held, found.open.tail) >
-        context_.memory->room_bytes() / 8 * 5)
-      pulled.sets[i] = {.is_too_much = true};
-  }
-}
-
 Task<> ShardLeader::run_round(PullPlanner::Round round) {
   Result<Pulled> pulled = co_await pull_for(round);
   if (pulled && merger_.is_early(round)) {
@@ -381,17 +366,24 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
       set->second->processor_time += pulled->sets[i].processor_time;
   }
   if (pulled) refuse_excess(round, *pulled);
+  for (size_t i = 0; pulled && i < pulled->sets.size(); ++i) {
+    const PanesFound& found = pulled->sets[i];
+    const auto set = sets_.find(round.pull.sets[i].set->id);
+    if (found.is_too_much && !found.is_slow && !found.is_suspended && set != sets_.end())
+      ask_for_all_shards(*set->second);
+  }
   if (pulled && pulled->missing.empty() && pulled->is_consistent) co_await settle_removals(round, pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
   const bool is_idle =
-      !round.is_local && sets_.size() <= kPolledSetsMax &&
+      !round.is_local && table_sets_ <= kPolledSetsMax &&
       std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty() && edit.deltas.empty(); });
   std::optional<Timestamp> through;
   std::vector<Task<>> tasks;
   for (Edit& edit : edits) {
     if (edit.kind == Edit::Kind::kSeal) through = std::max(through, {edit.sealed.end});
     if (edit.kind == Edit::Kind::kSlice) through = round.pull.terms.level.read_through;
+    if (round.pull.terms.is_for_stragglers) through = round.pull.terms.level.sealed_through;
     SharedSet set = sets_.at(edit.set);
     tasks.push_back(edit.revision ? refresh(std::move(set), std::move(edit), round, is_idle)
                                   : apply(std::move(set), std::move(edit)));
@@ -399,8 +391,10 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
   wake();  // A round of another lane may have been waiting for this answer.
   co_await when_all(context_.runtime, std::move(tasks));
   if (through) {
-    log_milestone(round.kind == PullPlanner::Round::Kind::kSlice ? "base_merged" : "merged", *through,
-                  context_.runtime.now() - pulled_at);
+    log_milestone(round.kind == PullPlanner::Round::Kind::kSlice ? "base_merged"
+                  : round.pull.terms.is_for_stragglers           ? "stragglers_merged"
+                                                                 : "merged",
+                  *through, context_.runtime.now() - pulled_at);
   }
   merger_.end(round, moment());
   wake();
@@ -467,10 +461,11 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   if (!edit.read_again.empty()) ++context_.runtime.metrics()["window_stale_rereads_total"];
   if (kind == Edit::Kind::kSlice) ++context_.runtime.metrics()["window_slices_merged_total"];
   if (is_of_sealed_panes && kind != Edit::Kind::kStart &&
-      edit.open.current.range.end < set.holding.open.current.range.end)
+      edit.dropped.begin < set.holding.open.current.range.end)
     ++context_.runtime.metrics()["window_slices_outdated_total"];
-  const ViewMemory& memory = *context_.memory;
-  const size_t spare_bytes = memory.used_bytes < memory.limit_bytes / 2 ? memory.limit_bytes / 16 : 0;
+  if (is_for_finals(kind) && !edit.added.empty()) set.slice_bytes = bytes_per_slice(edit.added);
+  const size_t spare_bytes =
+      std::min(context_.memory->history_bytes_max(), context_.tuning.history_bytes_max);
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes() +
                  bytes_to_unpack(*set.holding.panes, edit.added));
   try {
@@ -478,8 +473,8 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
         context_.runtime, set.holding.priority(Priority::kPane),
         timed(set.cost, is_for_finals(kind) ? SetCost::Work::kMerging : SetCost::Work::kRevising,
               [panes = set.panes, edit = std::move(edit), spare_bytes,
-               may_renumber = set.restater.may_renumber()]() mutable {
-                return panes->apply(std::move(edit), spare_bytes, may_renumber);
+               may_renumber = set.restater.may_renumber(), awaited = undelivered(set)]() mutable {
+                return panes->apply(std::move(edit), spare_bytes, may_renumber, awaited);
               }));
     if (is_of_sealed_panes) set.restater.note_edit(applied, sealed_through);
     set.holding = std::move(applied.holding);
@@ -492,23 +487,25 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
       co_await publish_finals(set);
       measure_finals(set, final_before);
       if (is_worth_copying) co_await copy_to_replica(set);
+    } else if (kind == Edit::Kind::kSlice && set.holding.are_open_panes_copied()) {
+      co_await copy_to_replica(set);
     }
   } catch (const Error& error) {
     co_return give_up(set, error);
   }
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes());
-  const Panes& panes = *set.holding.panes;
-  const bool is_large = panes.keys.rows > kShardGroupsMax ||
-                        (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4);
-  if (is_large && finals_behind() < kSplitsWithin) listener_.on_short_of_memory();
-  if (set.charge.is_excessive() && !panes.list.empty()) shed(set, kind);
+  ask_for_room(set, kind);
+  const bool is_excessive =
+      set.charge.is_excessive() || set.holding.panes->memory_bytes > context_.tuning.merged_bytes_max;
+  if (is_excessive && !set.holding.panes->list.empty()) shed(set, kind);
 }
 
 Task<> ShardLeader::copy_to_replica(Set& set) {
-  PaneCopy copy = co_await offload(
-      context_.runtime, set.holding.priority(Priority::kPane),
-      timed(set.cost, SetCost::Work::kMerging,
-            [holding = set.holding, had = set.copied] { return holding.copy_without(had); }));
+  PaneCopy copy =
+      co_await offload(context_.runtime, set.holding.priority(Priority::kPane),
+                       timed(set.cost, SetCost::Work::kMerging, [holding = set.holding, had = set.copied] {
+                         return holding.copy_without(had, holding.are_open_panes_copied());
+                       }));
   set.copied = copy.ids;
   if (is_current(set)) listener_.on_sealed(set.set->id, std::move(copy));
 }
@@ -524,7 +521,7 @@ void ShardLeader::note_start(Set& set) {
   spdlog::warn("pane set {} has outgrown its memory, so its views are computed one by one: {}",
                set.set->name(), names_of_views({&set.set->id, 1}));
   ++context_.runtime.metrics()["window_pane_sets_suspended_total"];
-  listener_.on_short_of_memory();
+  if (!ask_for_all_shards(set)) listener_.on_too_few_shards(set.set->id);
 }
 
 // Its open panes go first.
@@ -556,6 +553,7 @@ Task<> ShardLeader::publish_finals(Set& set) {
   if (!is_in_step(holding.changes, marks()) || holding.awaits_rereading || !is_current(set) ||
       merger_.phase(set.set->id) == PullPlanner::Phase::kRestoring)
     co_return;
+  if (!reserve_sums(set)) co_return suspend(set);
   for (const auto& [binding, outlet] : followed(set)) {
     const View& view = *binding->view;
     if (!outlet->wants_changes()) continue;
@@ -602,9 +600,10 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
   const OpenVersion version = set->holding.open.version_of({.begin = set->holding.sealed.end});
   const OpenVersion revised = std::exchange(set->revised, version);
   const bool has_moves =
-      !revised.is_torn &&
-      (set->holding.can_change_shard ? revised.corrections != version.corrections
-                                     : set->holding.joins_in_shards && revised.joined != version.joined);
+      set->holding.is_by_value ||
+      (!revised.is_torn &&
+       (set->holding.can_change_shard ? revised.corrections != version.corrections
+                                      : set->holding.joins_in_shards && revised.joined != version.joined));
   PaneSnapshot holding = set->holding;
   holding.last_erasure = erasure;
   // A revision can be skipped. A final or a read cannot, and the limit on the set bounds what it takes.
@@ -641,90 +640,6 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
       outlet->revise_at = cadence.after(due_at, period, kOverloadedPeriod);
   }
   note_demand(*set);
-}
-
-// A merger that has been deposed may have gone on for a while, so this can come at any time.
-void ShardLeader::note_former_merger(const Seen& seen) {
-  const SharedSet set = set_of(seen.view);
-  if (!set || !seen.wants_changes || seen.changes == 0) return;
-  const auto outlet = log_set_.outlets().find(seen.view);
-  if (outlet != log_set_.outlets().end()) {
-    if (!outlet->second->result_log.is_foreign(seen)) return;
-    outlet->second->result_log.narrow_cover({set->holding.changes.last});
-  }
-  set->restater.doubt(set->holding);
-}
-
-Task<std::optional<FollowReply>> ShardLeader::answer(Address node, Follow request) {
-  for (const Seen& seen : request.interest.views) note_former_merger(seen);
-  FollowReply letter = co_await log_set_.answer(std::move(node), std::move(request.interest));
-  if (is_stopped_) co_return std::nullopt;
-  for (const ResultDelta& news : letter.news) {
-    for (const SharedWindowVersion& window_version : news.finals) {
-      if (pages_.keep(news.view, window_version)) wake();
-    }
-  }
-  co_return letter;
-}
-
-ShardLeader::SharedSet ShardLeader::set_of(ViewId view) const {
-  const auto member = members_.find(view);
-  return member == members_.end() || !member->second.set ? nullptr : sets_.at(*member->second.set);
-}
-
-Task<std::optional<ReadWindows::Answer>> ShardLeader::answer(Address /*node*/, ReadWindows request) {
-  const RoundId asked_after = merger_.last_round();
-  if (request.together) merger_.pull_together_until(context_.runtime.now() + kTogetherFor);
-  for (const Instant deadline = context_.runtime.now() + kReadWaitMax; !is_stopped_;) {
-    if (const SharedSet set = set_of(request.view)) {
-      ShardRead read{request, asked_after, members_.at(request.view).binding, set->holding};
-      const Readiness ready = read.readiness(merger_, moment());
-      if (request.shows_states) {
-        Binding binding = *read.binding;
-        binding.view = showing_states(binding.view, *context_.router.table(request.role.table));
-        read.binding = std::make_shared<Binding>(std::move(binding));
-      }
-      if (ready != Readiness::kNotYet) co_return co_await answer_from(*set, std::move(read), ready);
-      if (merger_.is_asked()) wake();
-    } else if (members_.contains(request.view)) {
-      co_return ReadWindows::Answer();
-    }
-    const bool is_unknown = !members_.contains(request.view) && !context_.views.find(request.view);
-    if (co_await progressed_.wait_until(is_unknown ? deadline - kReadWaitMax + kWaitMax : deadline)) continue;
-    if (is_unknown) co_return ReadWindows::Answer();
-    throw Error(sqlstate::kBusy, "the merger is behind");
-  }
-  co_return std::nullopt;
-}
-
-Task<ReadWindows::Answer> ShardLeader::answer_from(Set& set, ShardRead read, Readiness ready) {
-  if (ready == Readiness::kNoPanes) co_return {};
-  if (!read.is_held(ready)) co_return {read.held(ready)};
-  const ViewId view = read.request.view;
-  if (read.request.is_for_subscriber)
-    set.restater.note_given(read.binding->view->plan.window,
-                            intersection(read.request.ends, read.held(ready)));
-  ReadWindows::Answer answer = co_await offload_stoppable(
-      context_.runtime, Priority::kScan,
-      [read = std::move(read), ready, marks = marks(), bytes_max = piece_bytes_max_] {
-        return read.answer(ready, marks, bytes_max);
-      });
-  for (const SharedWindowVersion& window_version : answer.window_versions) {
-    if (pages_.keep(view, window_version)) wake();
-  }
-  co_return answer;
-}
-
-// A closed window is the same whoever computes it from the same basis, so a reader can go on where another
-// merger left off.
-Task<std::optional<Bytes>> ShardLeader::answer(Address node, ReadPage request) {
-  if (!pages_.has(request) && request.is_closed) {
-    ReadWindows again{request.role, request.view,          {request.end, request.end + 1us}, false, 1,
-                      request.end,  request.basis.restated};
-    again.shows_states = request.basis.shows_states;
-    if (!co_await answer(std::move(node), again)) co_return std::nullopt;
-  }
-  co_return co_await pages_.read(request);
 }
 
 }  // namespace millrace::window

@@ -4,9 +4,11 @@
 
 #include "partition/host/table_metrics.h"
 #include "window/merging/kept_pages.h"
+#include "window/merging/read_blocks.h"
 #include "window/merging/restater.h"
 #include "window/merging/shard_reads.h"
 #include "window/merging/suspensions.h"
+#include "window/merging/widths.h"
 
 namespace millrace::window {
 
@@ -15,6 +17,7 @@ struct ViewInSet {
   SharedView view;
   std::optional<PaneSetId> set;
   SharedBinding binding;
+  Spread spread;  // A merger outside it does nothing for the view.
 };
 
 class ShardLeader {
@@ -22,7 +25,9 @@ class ShardLeader {
   // What it tells the replica. None is called after stop().
   struct Listener {
     std::function<void(PaneSetId, PaneCopy)> on_sealed;
-    std::function<void()> on_short_of_memory;
+    // The set should be that wide. It is urgent if it cannot go on otherwise.
+    std::function<void(PaneSetId, Width, bool is_urgent)> on_too_narrow;
+    std::function<void(PaneSetId)> on_too_few_shards;  // Though it is on all of them.
   };
 
   ShardLeader(const Context& context, partition::TableId table, Shard shard, Listener listener);
@@ -30,13 +35,17 @@ class ShardLeader {
   void stop();
 
   // The set does nothing until it is restored.
-  void add(const SharedPaneSet& set);
+  void add(const SharedPaneSet& set, Shard part);
+  // Any views that it still has must be assigned again at once.
   void remove(PaneSetId id);
-  // The members that have changed, with a null view for one that has gone.
-  void assign(const std::map<ViewId, ViewInSet>& members);
+  // The members that have changed, with a null view for one that has gone. `set_count` is of all shards.
+  void assign(const std::map<ViewId, ViewInSet>& members, size_t set_count);
+  // For lack of memory.
+  bool is_suspended(PaneSetId id) const { return merger_.phase(id) == PullPlanner::Phase::kSuspended; }
   bool is_restoring(PaneSetId id) const {
     return merger_.has(id) && merger_.phase(id) == PullPlanner::Phase::kRestoring;
   }
+  const PaneSnapshot& holding(PaneSetId id) const { return sets_.at(id)->holding; }
   void restore(const SealedPanes& sealed_set);
   void refresh_now();
   void purge_through(uint32_t restated) {
@@ -68,9 +77,11 @@ class ShardLeader {
   static constexpr Duration kRestPerLook = 40us;
 
   struct Set {
-    Set(SharedPaneSet set, Restater::Shared& shared, size_t piece_bytes_max, Shard shard, bool can_regroup);
+    Set(SharedPaneSet set, Restater::Shared& shared, size_t piece_bytes_max, Shard part, bool can_regroup);
 
     SharedPaneSet set;
+    Shard part;
+    size_t slice_bytes = 0;  // As in PartLoad.
     SharedSetCost cost;
     Duration processor_time{};  // Here and on the leaders.
     std::shared_ptr<MergedPanes> panes;
@@ -84,6 +95,7 @@ class ShardLeader {
     Turns revisions;
     OpenVersion revised;  // Of all its open panes, at the last revision.
     bool wants_publishing = false;
+    Instant followers_known_at;  // Those of a former merger have had time to come by then.
     Charge charge;
   };
 
@@ -107,12 +119,15 @@ class ShardLeader {
   void refuse_excess(const PullPlanner::Round& round, Pulled& pulled) const;
   Task<> settle_removals(const PullPlanner::Round& round, Result<Pulled>& pulled);
   Task<> apply(SharedSet set, Edit edit);
+  bool reserve_sums(Set& set);
   Task<> publish_finals(Set& set);
   Task<> publish_soon(SharedSet set);
   Task<> refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle);
   Task<> apply_in_turn(Set& set, Edit edit);
   Task<> copy_to_replica(Set& set);
   void note_start(Set& set);
+  void ask_for_room(const Set& set, Edit::Kind kind);
+  bool ask_for_all_shards(const Set& set) const;
   void shed(Set& set, Edit::Kind kind);
   void suspend(Set& set);
   void give_up(Set& set, const Error& error);
@@ -124,6 +139,7 @@ class ShardLeader {
   void measure_finals(const Set& set, Timestamp final_before);
   DescribeShard::Standing standing_of(const ViewInSet& member) const;
 
+  TimeRange undelivered(const Set& set) const;
   void note_former_merger(const Seen& seen);
   SharedSet set_of(ViewId view) const;
   Task<ReadWindows::Answer> answer_from(Set& set, ShardRead read, Readiness ready);
@@ -134,7 +150,8 @@ class ShardLeader {
   Listener listener_;
   std::shared_ptr<partition::ClockFollower> clock_;
   std::shared_ptr<partition::TableMetrics> metrics_;
-  size_t piece_bytes_max_;
+  size_t window_bytes_max_;
+  size_t table_sets_ = 0;
   PullPlanner merger_;
   ResultLogSet log_set_;
   Restater::Shared restating_;
@@ -142,6 +159,7 @@ class ShardLeader {
   std::map<ViewId, ViewInSet> members_;
   std::set<ViewId> without_set_;
   KeptPages pages_;
+  ReadBlocks read_blocks_{context_};
   Suspensions suspensions_;
   std::set<PaneSetId> paused_sets_;  // As the result logs say.
   bool are_finals_late_ = false;

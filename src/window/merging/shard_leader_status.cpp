@@ -82,6 +82,7 @@ DescribeShard::Standing ShardLeader::standing_of(const ViewInSet& member) const 
   const auto closed_by = [&](Timestamp time) {
     return closed_through(member.view->windows, std::min(time, marks().seal()));
   };
+  if (!member.spread.has(shard_.index)) return {};
   if (!member.set) return {"none", closed_by(confirmed_seal_)};
   const Set& set = *sets_.at(*member.set);
   const PullPlanner::Phase phase = merger_.phase(*member.set);
@@ -106,7 +107,7 @@ Task<std::optional<DescribeShard::Answer>> ShardLeader::answer(Address /*node*/,
     answer.memory_bytes += set->holding.panes->memory_bytes + set->publisher.memory_bytes();
     set->processor_time += set->cost->take_unreported();
   }
-  for (const auto& [id, member] : members_) answer.views[id] = standing_of(member);
+  for (const auto& [id, member] : members_) (answer.views[id] = standing_of(member)).spread = member.spread;
   answer.gatherers = gatherers_of(context_.router, *context_.router.table(table_), shard_);
   for (const auto& [id, outlet] : log_set_.outlets()) {
     answer.views[id].subscribers = outlet->subscribers();
@@ -117,10 +118,10 @@ Task<std::optional<DescribeShard::Answer>> ShardLeader::answer(Address /*node*/,
 
 std::string ShardLeader::names_of_views(std::span<const PaneSetId> sets) const {
   std::set<std::string> names;
-  for (const PaneSetId id : sets) {
-    if (!sets_.contains(id)) continue;
-    for (const ViewId view : sets_.at(id)->views)
-      names.insert(format::to_json_string(members_.at(view).view->def->name));
+  if (sets.empty()) return {};
+  for (const ViewInSet& member : std::views::values(members_)) {
+    if (member.set && std::ranges::count(sets, *member.set) > 0)
+      names.insert(format::to_json_string(member.view->def->name));
   }
   return fmt::format("{}", fmt::join(names, ", "));
 }
@@ -138,9 +139,13 @@ Task<std::optional<std::set<PaneSetId>>> ShardLeader::answer(Address node, ShedL
   }
   std::vector<PaneSetId> added;
   for (const PaneSetId id : suspensions_.grant(node, request, now)) {
-    if (!merger_.has(id)) continue;
-    sets_.at(id)->processor_time += request.processor_times[id];
-    merger_.pause_until(id, now + Suspensions::kLease);
+    if (merger_.has(id)) {
+      sets_.at(id)->processor_time += request.processor_times[id];
+      merger_.pause_until(id, now + Suspensions::kLease);
+    } else if (shard_.index != 0 ||
+               std::ranges::count(std::views::values(members_), id, &ViewInSet::set) == 0) {
+      continue;  // The first shard decides for all the table's sets.
+    }
     if (suspensions_.renew(id, now)) added.push_back(id);
   }
   if (!added.empty()) wake();

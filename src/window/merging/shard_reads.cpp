@@ -40,14 +40,17 @@ Readiness ShardRead::readiness(PullPlanner& planner, const PullPlanner::Moment& 
   const PaneSet& set = *holding.panes->set;
   const Windows& windows = binding->view->windows;
   // The table would take far more processor time than the set was suspended to save.
-  if (planner.phase(set.id) == PullPlanner::Phase::kPaused && request.is_for_subscriber)
+  if (planner.phase(set.id) == PullPlanner::Phase::kPaused &&
+      (request.is_for_subscriber || request.awaits_panes))
     return Readiness::kNotYet;
   if (const auto phase = planner.phase(set.id);
       phase == PullPlanner::Phase::kSuspended || phase == PullPlanner::Phase::kPaused)
     return Readiness::kNoPanes;
   if (holding.changes.last_loss > request.restated) throw Error(kClockMoved, "a loss has been accepted");
-  // Whoever waited for a partition that has no majority would wait for good.
-  const bool is_hopeless = !planner.missing().empty();
+  const bool waits_in_any_case =
+      request.awaits_panes && window_asked_first(windows, request).end > holding.unheld_through(windows);
+  // Whoever waited for a partition that has no majority might wait for good.
+  const bool is_hopeless = !planner.missing().empty() && !waits_in_any_case;
   const Readiness later = is_hopeless ? Readiness::kNoPanes : Readiness::kNotYet;
   if (planner.phase(set.id) == PullPlanner::Phase::kRestoring || !is_in_step(holding.changes, marks) ||
       marks.seal() < request.watermark || marks.restatements_done() < request.restated)
@@ -60,7 +63,8 @@ Readiness ShardRead::readiness(PullPlanner& planner, const PullPlanner::Moment& 
   // The refresh may have come between two rounds that read stale stretches, and have made more of them.
   const bool has_pending = request.has_pending || (is_refreshed && !holding.changes.stale.empty());
   const bool is_sealed = holding.sealed.end >= needed;
-  if (!is_sealed && !is_hopeless && !planner.is_behind(set.id, request.watermark)) return Readiness::kNotYet;
+  const bool waits = waits_in_any_case || !planner.is_behind(set.id, request.watermark);
+  if (!is_sealed && !is_hopeless && waits) return Readiness::kNotYet;
   const bool can_refresh = !starts_closed && is_sealed && !planner.is_crowded(set.id, moment.now) &&
                            !planner.is_behind(set.id, marks.seal());
   if (can_refresh && !is_refreshed) {
@@ -79,20 +83,20 @@ TimeRange ShardRead::held(Readiness ready) const {
 }
 
 ReadWindows::Answer ShardRead::answer(Readiness ready, const partition::ClockState& marks,
-                                      size_t piece_bytes_max) const {
+                                      Paging paging) const {
   const Panes& panes = *holding.panes;
   ReadWindows::Answer answer{held(ready)};
   const size_t fitting = kReadCellsMax / (panes.keys.rows * request.role.shard.value_or(Shard()).count + 1);
   const SweepRequest sweep{intersection(request.ends, answer.held), request.descending,
                            static_cast<uint32_t>(std::min<size_t>(request.windows_max, fitting)),
                            std::min(holding.sealed.end, request.watermark)};
-  Chunk swept = Sweeper(*panes.set, binding).sweep(panes, sweep);
+  Chunk swept = sweep_once(panes, binding, sweep);
   for (WindowResult& result : swept.results) {
     annotate(result, marks, Dependencies::of(*binding->view));
     Basis basis = holding.basis_of(result.window);
     basis.shows_states = request.shows_states;
     const AsOf as_of = holding.as_of(result.window, marks);
-    answer.window_versions.push_back(encoded(std::move(result), basis, piece_bytes_max, as_of));
+    answer.window_versions.push_back(encoded(std::move(result), basis, paging, as_of));
   }
   answer.rest = left_of(request.ends, sweep.ends, swept.rest, request.descending);
   return answer;

@@ -18,8 +18,7 @@ struct ShardRead {
   // Whether they hold the first that it asks for.
   bool is_held(Readiness ready) const;
   // Only if so. Not for the event loop.
-  ReadWindows::Answer answer(Readiness ready, const partition::ClockState& marks,
-                             size_t piece_bytes_max) const;
+  ReadWindows::Answer answer(Readiness ready, const partition::ClockState& marks, Paging paging) const;
 
   ReadWindows request;
   RoundId asked_after;  // The last round that had begun when it arrived.

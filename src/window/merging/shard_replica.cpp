@@ -11,16 +11,18 @@ namespace {
 
 // The layout also changes without the catalog, when another merger plans it.
 constexpr Duration kLayoutAskedEvery = 5s;
+// A follower's first guess may be wrong, and its second may cross the news of a change.
+constexpr int kDisputesMax = 2;
 // Change logs reach back much further than this, so a follower that takes over needs only a slice and deltas.
 constexpr Duration kCopyEvery = 2s;
-constexpr size_t kCopyBytesMax = size_t{16} << 20;
 // Event time may run far faster than the clock.
 constexpr Duration kSavingPause = 5s;
 // Restatements may never cease.
 constexpr Duration kRestatedSavingPause = 30s;
 constexpr Duration kProbeEvery = 400ms;
 constexpr Duration kIdleProbeEvery = 5s;
-constexpr Duration kParentPanesKeptFor = 2min;
+// Long enough for a shard that has no merger just then. A purge waits for it.
+constexpr Duration kFormerPartKeptFor = 30s;
 
 // Null if it cannot run here.
 SharedPaneSet runnable(const Bytes& def) {
@@ -32,12 +34,6 @@ SharedPaneSet runnable(const Bytes& def) {
     spdlog::error("a pane set cannot run, so its views are computed one by one: {}", error.message());
     return nullptr;
   }
-}
-
-// One shard's part of panes that were made for fewer shards.
-PaneCopy narrowed(const SharedPaneSet& set, PaneCopy copy, Shard shard) {
-  for (PackedPane& pane : copy.panes) pane = part_of(set->def, std::move(pane), shard.index, shard.count);
-  return copy;
 }
 
 }  // namespace
@@ -70,17 +66,30 @@ void ShardReplica::follow_catalog(uint32_t shard_count) {
   catalog_changed_.notify();
   if (shard_count == shard_.count) return;
   end_shard_leader();
-  parent_panes_ = {shard_, std::exchange(sets_, {}), context_.runtime.now() + kParentPanesKeptFor};
+  while (!sets_.empty()) retire(sets_.begin()->first);
   shard_.count = shard_count;
   files_task_.cancel();
   files_ = nullptr;
   files_purged_ = 0;
   files_task_.spawn(keep_files());
-  for (const auto& [id, set] : parent_panes_->sets) {
-    add_set(set->sealed_set.set());
-    sets_.at(id)->uses = set->uses;
-  }
+  follow_sites();
   if (term_) start_shard_leader();
+}
+
+void ShardReplica::ask_for_layout() {
+  layout_due_at_ = {};
+  catalog_changed_.notify();
+}
+
+// A follower that keeps coming back with another spread has it from another shard, and gets no finals until
+// they agree. The message that told of the change may have been lost.
+void ShardReplica::compare_spreads(const Address& node, std::span<const Seen> views) {
+  for (const Seen& seen : views) {
+    const auto site = sites_.find(seen.view);
+    if (site != sites_.end() && site->second.spread_among(shard_.count) != seen.spread &&
+        ++disputes_[{node, seen.view}] > kDisputesMax)
+      return ask_for_layout();
+  }
 }
 
 Task<> ShardReplica::follow_group() {
@@ -99,13 +108,16 @@ void ShardReplica::start_shard_leader() {
     set.sealed_set.absorb(std::move(copy));
     set.charge.set(set.sealed_set.panes().size() * sizeof(PackedPane));  // The cells are the merger's own.
   };
-  const auto on_short_of_memory = [this] { shard_leader_tasks_.spawn(ask_for_more_shards()); };
+  const ShardLeader::Listener listener{
+      on_sealed, std::bind_front(&ShardReplica::ask_for_width, this),
+      [this](PaneSetId id) { shard_leader_tasks_.spawn(ask_for_more_shards(id)); }};
   if (shard_.index == 0)
     layout_keeper_ = std::make_shared<LayoutKeeper>(context_, table_, group_, adopted_layout());
-  shard_leader_ = std::make_shared<ShardLeader>(context_, table_, shard_,
-                                                ShardLeader::Listener{on_sealed, on_short_of_memory});
-  for (const auto& [id, set] : sets_) shard_leader_->add(set->sealed_set.set());
-  shard_leader_->assign(serving_);
+  shard_leader_ = std::make_shared<ShardLeader>(context_, table_, shard_, listener);
+  for (const auto& [id, set] : sets_) shard_leader_->add(set->sealed_set.set(), set->part);
+  std::map<ViewId, ViewInSet> members;
+  for (const ViewId view : std::views::keys(sites_)) members[view] = member_for(view);
+  shard_leader_->assign(members, known_.size());
   shard_leader_tasks_.spawn(restore_sets());
 }
 
@@ -116,10 +128,25 @@ void ShardReplica::end_shard_leader() {
   for (const SharedSet& set : std::views::values(sets_)) set->charge.set(set->sealed_set.memory_bytes());
 }
 
-Task<> ShardReplica::ask_for_more_shards() {
+// While views wait for a new set, the shards that it would gain lack their old one.
+void ShardReplica::ask_for_width(PaneSetId id, Width width, bool is_urgent) {
+  const Site site = known_.at(id).site;
+  const auto is_here = [&](ViewId view) { return sites_.contains(view) && sites_.at(view) == site; };
+  // Only a set that was whole on one shard has panes from which every share of its values can be taken.
+  const Widening widening{site, std::max(width.shards, site.width),
+                          width.is_by_value && (site.is_by_value || site.width == 1)};
+  if (site.width == 0 || (widening.width == site.width && widening.is_by_value == site.is_by_value) ||
+      (!is_urgent && std::ranges::any_of(moving_, is_here)))
+    return;
+  widenings_[site.id] = widening;
+  ask_for_layout();
+}
+
+Task<> ShardReplica::ask_for_more_shards(PaneSetId id) {
   const uint32_t count = 2 * shard_.count;
   if (count > catalog::shard_count_max(*context_.catalog.state())) co_return;
   spdlog::info("asking for {} shards, since a pane set is large for one of {}", count, shard_.count);
+  if (known_.contains(id)) ask_for_width(id, {count, known_.at(id).site.is_by_value}, true);
   std::ignore = co_await context_.catalog.change(catalog::AddShards{table_, count});
 }
 
@@ -131,9 +158,11 @@ Task<std::optional<GetLayout::Answer>> ShardReplica::answer(GetLayout request) {
 
 Layout ShardReplica::adopted_layout() const {
   Layout layout = adopted_;
-  for (const auto& [view, set] : laid_out_)
-    layout.sets.try_emplace(set.first, set.second, std::vector<ViewId>(), layout.version)
-        .first->second.views.push_back(view);
+  for (const auto& [view, place] : laid_out_) {
+    Layout::Set& set = layout.sets[place.set];
+    if (set.views.empty()) set = {.def = place.def, .version = layout.version, .site = place.site};
+    set.views.push_back(view);
+  }
   return layout;
 }
 
@@ -141,15 +170,17 @@ Task<> ShardReplica::follow_layout() {
   CompiledViews::Known known;
   std::set<ViewId> changed;
   GetLayout request{table_};
-  for (Instant ask_at;;) {
+  while (true) {
     changed.merge(context_.views.take_changes(table_, known));
-    if (changed.empty() && context_.runtime.now() < ask_at) {
-      co_await catalog_changed_.wait_until(ask_at);
+    if (changed.empty() && context_.runtime.now() < layout_due_at_) {
+      co_await catalog_changed_.wait_until(layout_due_at_);
       continue;
     }
-    ask_at = context_.runtime.now() + kLayoutAskedEvery;
+    layout_due_at_ = context_.runtime.now() + kLayoutAskedEvery;
+    disputes_.clear();
     const std::shared_ptr<const catalog::State> state = context_.catalog.state();
     if (!changed.empty()) request.newest_view = std::max(request.newest_view, *changed.rbegin());
+    request.widenings = std::exchange(widenings_, {});  // If this fails, the merger will ask again.
     try {
       if (!state->views.has_any_of(table_)) {
         co_await adopt(std::exchange(changed, {}));
@@ -161,10 +192,7 @@ Task<> ShardReplica::follow_layout() {
           for (const auto& [view, set] : std::exchange(laid_out_, {})) changed.insert(view);
         }
         request.version = adopted_.version;
-        for (const auto& [id, set] : std::exchange(adopted_.sets, {})) {
-          const Bytes def = Bytes::copy_of(set.def.view());  // Or it would keep the whole answer in memory.
-          for (const ViewId view : set.views) laid_out_[*changed.insert(view).first] = {id, def};
-        }
+        changed.merge(lay_out(std::exchange(adopted_.sets, {})));
         co_await adopt(changed);
         // It may be another program's, which is replaced when the first shard's merger is upgraded.
         if (adopted_.next_id > 0) changed.clear();
@@ -174,6 +202,25 @@ Task<> ShardReplica::follow_layout() {
     }
     if (!changed.empty()) co_await sleep(context_.runtime, kPlanningPause);
   }
+}
+
+// Returns the views that it has laid out anew.
+std::set<ViewId> ShardReplica::lay_out(const std::map<PaneSetId, Layout::Set>& sets) {
+  std::set<ViewId> changed;
+  std::map<uint64_t, Site> widened;
+  for (const auto& [id, set] : sets) {
+    const Bytes def = Bytes::copy_of(set.def.view());  // Or it would keep the whole answer in memory.
+    for (const ViewId view : set.views) laid_out_[*changed.insert(view).first] = {id, def, set.site};
+    if (set.site.former_widths != 0) widened[set.site.id] = set.site;
+  }
+  if (widened.empty()) return changed;
+  // The layout may lack a view that this node has yet to see dropped.
+  for (auto& [view, place] : laid_out_) {
+    const auto site = widened.find(place.site.id);
+    if (site != widened.end() && std::exchange(place.site, site->second) != site->second)
+      changed.insert(view);
+  }
+  return changed;
 }
 
 // Brings these views to what the catalog and the layout say.
@@ -186,10 +233,10 @@ Task<> ShardReplica::adopt(std::set<ViewId> views) {
     if (!context_.views.exists(id) && std::to_underlying(id) < context_.catalog.state()->next_id)
       laid_out_.erase(id);
     const auto place = laid_out_.find(id);
-    if (!member.view || place == laid_out_.end() || place->second.second.empty()) continue;
-    const auto& [set, def] = place->second;
+    if (!member.view || place == laid_out_.end() || place->second.def.empty()) continue;
+    const auto& [set, def, site] = place->second;
     member.set = set;
-    sets.try_emplace(set, sets_.contains(set) ? sets_.at(set)->sealed_set.set() : nullptr, def);
+    sets.try_emplace(set, known_.contains(set) ? known_.at(set).set : nullptr, def);
     const auto known = planned_.find(id);
     if (known != planned_.end() && known->second.set == set &&
         known->second.view->def->plan == member.view->def->plan)
@@ -208,31 +255,73 @@ Task<> ShardReplica::adopt(std::set<ViewId> views) {
                          }
                          return std::pair(std::move(members), std::move(sets));
                        });
+  std::map<uint64_t, Site> sites;
   for (const auto& [id, member] : bound) {
-    if (member.set && !sets_.contains(*member.set)) add_set(runnable_sets.at(*member.set).first);
+    const Site site = laid_out_.contains(id) ? laid_out_.at(id).site : Site();
+    sites[site.id] = sites_[id] = site;
+    if (!member.view && !laid_out_.contains(id)) sites_.erase(id);
+    if (member.set)
+      known_.try_emplace(*member.set, runnable_sets.at(*member.set).first).first->second.site = site;
   }
-  assign(bound);
+  // A set that the layout has dropped may still be serving.
+  for (KnownSet& known : std::views::values(known_)) {
+    if (sites.contains(known.site.id)) known.site = sites.at(known.site.id);
+  }
+  assign(bound, follow_sites());
 }
 
-void ShardReplica::add_set(SharedPaneSet set) {
-  const PaneSetId id = set->id;
-  if (shard_leader_) shard_leader_->add(set);
-  tasks_.spawn(load(sets_[id] = std::make_shared<Set>(context_, std::move(set))));
+// Returns the sets of which it now holds another part, or none.
+std::set<PaneSetId> ShardReplica::follow_sites() {
+  std::set<PaneSetId> changed;
+  for (const auto& [id, known] : known_) {
+    const Spread spread = known.site.spread_among(shard_.count);
+    const auto part = spread.has(shard_.index) ? std::optional(spread.part_of(shard_)) : std::nullopt;
+    const auto held = sets_.find(id);
+    if (part == (held == sets_.end() ? std::nullopt : std::optional(held->second->part))) continue;
+    spdlog::debug("shard {} of {} holds {} of pane set {}", shard_.index, shard_.count,
+                  part ? fmt::format("part {} of {}", part->index, part->count) : "nothing",
+                  known.set->name());
+    changed.insert(id);
+    if (held != sets_.end()) retire(id);
+    if (!part) continue;
+    if (shard_leader_) shard_leader_->add(known.set, *part);
+    tasks_.spawn(load(sets_[id] = std::make_shared<Set>(context_, known.set, *part, shard_, known.site)));
+  }
+  return changed;
+}
+
+void ShardReplica::retire(PaneSetId id) {
+  const SharedSet set = std::move(sets_.extract(id).mapped());
+  std::optional<PaneSnapshot> holding = holding_of(id);
+  if (shard_leader_) shard_leader_->remove(id);
+  if (set->sealed_set.reach().through == kBeginningOfTime) return;
+  set->charge.set(holding ? holding->panes->memory_bytes : set->sealed_set.memory_bytes());
+  former_parts_.push_back({set, std::move(holding), context_.runtime.now() + kFormerPartKeptFor});
+}
+
+// Even a view that cannot run on this node has the spread that the other shards know.
+ViewInSet ShardReplica::member_for(ViewId view) const {
+  ViewInSet member = serving_.contains(view) ? serving_.at(view) : ViewInSet();
+  if (sites_.contains(view)) member.spread = sites_.at(view).spread_among(shard_.count);
+  return member;
 }
 
 // Adds to `left` the set that the view had there.
 void ShardReplica::record(std::map<ViewId, ViewInSet>& members, ViewId id, const ViewInSet& member,
                           std::set<PaneSetId>& left) {
-  if (member.set) ++sets_.at(*member.set)->uses;
+  if (member.set) ++known_.at(*member.set).uses;
   if (const auto old = members.extract(id); old && old.mapped().set)
-    --sets_.at(*left.insert(*old.mapped().set).first)->uses;
+    --known_.at(*left.insert(*old.mapped().set).first).uses;
   if (member.view) members.emplace(id, member);
 }
 
 // `planned` has the changes, with a null view for one that has gone.
-void ShardReplica::assign(const std::map<ViewId, ViewInSet>& planned) {
-  const auto through = [&](const ViewInSet& member) {
-    return sets_.at(*member.set)->sealed_set.reach().through;
+void ShardReplica::assign(const std::map<ViewId, ViewInSet>& planned,
+                          const std::set<PaneSetId>& changed_parts) {
+  const auto must_wait = [this](PaneSetId from, PaneSetId to) {
+    return known_.at(from).site == known_.at(to).site && sets_.contains(from) &&
+           sets_.at(to)->sealed_set.reach().through <
+               floor_to(sets_.at(from)->sealed_set.reach().through, kLivePaneMax);
   };
   std::set<PaneSetId> left;
   for (const auto& [id, member] : planned) record(planned_, *moving_.insert(id).first, member, left);
@@ -240,17 +329,23 @@ void ShardReplica::assign(const std::map<ViewId, ViewInSet>& planned) {
   std::erase_if(moving_, [&](ViewId id) {
     const ViewInSet member = planned_.contains(id) ? planned_.at(id) : ViewInSet();
     const auto old = serving_.find(id);
-    if (old != serving_.end() && old->second.set && member.set &&
-        through(member) < floor_to(through(old->second), kLivePaneMax))
-      return false;
-    record(serving_, id, moved[id] = member, left);
+    const bool waits =
+        old != serving_.end() && old->second.set && member.set && must_wait(*old->second.set, *member.set);
+    if (waits) return false;
+    record(serving_, id, member, left);
+    moved[id] = member_for(id);
     return true;
   });
-  if (shard_leader_) shard_leader_->assign(moved);
+  if (!changed_parts.empty()) {
+    for (const auto& [id, member] : serving_) {
+      if (member.set && changed_parts.contains(*member.set)) moved[id] = member_for(id);
+    }
+  }
+  if (shard_leader_) shard_leader_->assign(moved, known_.size());
   for (const PaneSetId id : left) {
-    if (sets_.at(id)->uses > 0) continue;
-    sets_.erase(id);
-    if (shard_leader_) shard_leader_->remove(id);
+    if (known_.at(id).uses > 0) continue;
+    known_.erase(id);
+    if (sets_.erase(id) > 0 && shard_leader_) shard_leader_->remove(id);
   }
 }
 
@@ -263,8 +358,9 @@ Task<> ShardReplica::tend() {
       if (const uint32_t restated = std::exchange(purge_to_ask_, 0))
         std::ignore = co_await context_.rpc.call(leader, PurgePanes{table_, restated}, kWaitMax);
       const auto all = std::views::values(sets_);
-      for (const std::vector<SharedSet> sets(all.begin(), all.end()); co_await copy_from(leader, sets);)
-        continue;
+      const std::vector<SharedSet> sets(all.begin(), all.end());
+      // Once it leads, restore() chooses whom to copy from. Two sources would discard each other's panes.
+      while (!shard_leader_ && co_await copy_from(leader, sets)) continue;
     }
     // A merger's sealed sets follow its own panes, from which its planner drops the expired ones.
     if (!shard_leader_) {
@@ -274,7 +370,8 @@ Task<> ShardReplica::tend() {
       }
     }
     if (!moving_.empty()) assign({});
-    if (parent_panes_ && context_.runtime.now() >= parent_panes_->until) parent_panes_.reset();
+    std::erase_if(former_parts_,
+                  [this](const FormerPart& part) { return context_.runtime.now() >= part.until; });
   }
 }
 
@@ -303,10 +400,9 @@ Task<> ShardReplica::watch_gatherers() {
 }
 
 Task<> ShardReplica::load(SharedSet set) {
-  const PaneSetId id = set->sealed_set.set()->id;
-  const Shard shard = shard_;
+  const PaneSetId id = set->sealed_set.key();
   while (!files_) co_await files_opened_.wait();
-  if (shard == shard_ && files_->reach_of(id)) {
+  if (is_held(set) && files_->reach_of(id)) {
     std::optional<PaneCopy> copy;
     try {
       copy = co_await offload(context_.runtime, Priority::kPane,
@@ -342,8 +438,9 @@ Task<> ShardReplica::keep_files() {
 // Returns the least pause before the next.
 Task<Duration> ShardReplica::save_if_due() {
   Duration pause{};
-  for (const auto& [id, set] : sets_) {
+  for (const SharedSet& set : std::views::values(sets_)) {
     if (set->is_loading) co_return Duration();
+    const PaneSetId id = set->sealed_set.key();
     const Reach saved = files_->reach_of(id).value_or(Reach());
     if (PaneFiles::suits(set->sealed_set) &&
         (damaged_.contains(id) || PaneFiles::is_due(set->sealed_set, saved)))
@@ -352,9 +449,11 @@ Task<Duration> ShardReplica::save_if_due() {
     const Timestamp kept_from = std::min(set->sealed_set.state().range.begin, clock_->reading().marks.cutoff);
     if (files_->has_time_before(id, kept_from)) pause = std::max(pause, kRestatedSavingPause);
   }
-  const auto is_saved = [&](const auto& set) { return files_->reach_of(set.first).has_value(); };
+  const auto is_saved = [&](const auto& set) {
+    return files_->reach_of(set.second->sealed_set.key()).has_value();
+  };
   // Until the layout has come, every set would seem to have been dropped.
-  if (!sets_.empty() && std::cmp_less(std::ranges::count_if(sets_, is_saved), files_->set_count()))
+  if (!known_.empty() && std::cmp_less(std::ranges::count_if(sets_, is_saved), files_->sets().size()))
     pause = std::max(pause, kSavingPause);
   if (pause == Duration()) co_return pause;
   std::vector<SealedPanes> sets;
@@ -397,6 +496,11 @@ bool ShardReplica::purge_through(uint32_t restated) {
     purge_to_ask_ = std::max(purge_to_ask_, restated);
     return false;
   }
+  // Another shard might yet inherit from those.
+  const auto has_trace = [&](const FormerPart& part) {
+    return part.set->sealed_set.reach().purged < restated;
+  };
+  if (std::ranges::any_of(former_parts_, has_trace)) return false;
   if (files_purged_ >= restated) return true;
   purge_wanted_ = std::max(purge_wanted_, restated);
   purge_asked_.notify();
@@ -405,7 +509,8 @@ bool ShardReplica::purge_through(uint32_t restated) {
 
 void ShardReplica::add_pane_files_directories(std::set<std::string>& directories) const {
   const auto is_cached = [&](const auto& set) {
-    return !files_ || files_->reach_of(set.first) || PaneFiles::suits(set.second->sealed_set);
+    return !files_ || files_->reach_of(set.second->sealed_set.key()) ||
+           PaneFiles::suits(set.second->sealed_set);
   };
   if (std::ranges::any_of(sets_, is_cached)) directories.insert(PaneFiles::directory_of(table_, shard_));
 }
@@ -413,122 +518,6 @@ void ShardReplica::add_pane_files_directories(std::set<std::string>& directories
 void ShardReplica::absorb(Set& set, PaneCopy copy) {
   set.sealed_set.absorb(std::move(copy));
   set.charge.set(set.sealed_set.memory_bytes());
-}
-
-// The smallest first, so that a large set holds up no other.
-CopyPanes::Reply ShardReplica::answer(const CopyPanes& request) const {
-  if (request.shard != shard_ && (!parent_panes_ || request.shard != parent_panes_->shard)) return {};
-  std::multimap<size_t, std::pair<PaneSetId, PaneCopy>> by_size;
-  for (const auto& [id, set] : request.shard == shard_ ? sets_ : parent_panes_->sets) {
-    const auto asked = request.sets.find(id);
-    const Reach reach = set->sealed_set.reach();
-    if (asked == request.sets.end() || reach <= asked->second.reach || reach.through == kBeginningOfTime)
-      continue;
-    PaneCopy copy = set->sealed_set.copy_without(asked->second.ids, kCopyBytesMax);
-    const size_t bytes = copy.bytes();
-    by_size.emplace(bytes, std::pair(id, std::move(copy)));
-  }
-  CopyPanes::Reply reply;
-  size_t total = 0;
-  for (auto& [bytes, copy] : by_size) {
-    total += bytes;
-    if (total > kCopyBytesMax && !reply.empty()) break;
-    reply.insert(std::move(copy));
-  }
-  return reply;
-}
-
-// False if that node has nothing more.
-Task<bool> ShardReplica::copy_from(Address node, std::vector<SharedSet> sets) {
-  std::erase_if(sets, [](const SharedSet& set) { return set->is_loading; });
-  if (sets.empty()) co_return false;
-  CopyPanes request{table_, shard_};
-  for (const SharedSet& set : sets) request.sets[set->sealed_set.set()->id] = set->sealed_set.had();
-  Result<CopyPanes::Reply> reply = co_await context_.rpc.call(std::move(node), request, kAnswerTimeMax);
-  if (!reply || request.shard != shard_) co_return false;
-  bool has_moved = false;
-  for (const SharedSet& set : sets) {
-    const PaneSetId id = set->sealed_set.set()->id;
-    const auto copy = reply->find(id);
-    // A merger's sealed set follows its own panes alone.
-    const bool is_merged_here = shard_leader_ && !shard_leader_->is_restoring(id);
-    if (copy == reply->end() || is_merged_here || set->sealed_set.reach() != request.sets.at(id).reach)
-      continue;
-    ++context_.runtime.metrics()["window_pane_copies_total"];
-    context_.runtime.metrics()["window_bytes_copied_total"] += copy->second.bytes();
-    // Or a pane that is kept for long would keep the whole answer in memory.
-    for (PackedPane& pane : copy->second.panes) pane.cells = Bytes::copy_of(pane.cells.view());
-    absorb(*set, std::move(copy->second));
-    has_moved = true;
-  }
-  co_return has_moved;
-}
-
-Task<> ShardReplica::restore_sets() {
-  // Whether a sealed set is recent enough depends on the watermark.
-  while (clock_->reading().version == 0) co_await clock_->changed().wait();
-  while (true) {
-    std::vector<SharedSet> sets;
-    for (const auto& [id, set] : sets_) {
-      if (!set->is_loading && shard_leader_->is_restoring(id)) sets.push_back(set);
-    }
-    if (sets.empty()) {
-      co_await sets_changed_.wait();
-    } else {
-      co_await restore(std::move(sets));
-    }
-  }
-}
-
-// A peer's panes, if it has any, spare reading whole windows of records again.
-Task<> ShardReplica::restore(std::vector<SharedSet> sets) {
-  restore_those(sets, true);
-  try {
-    for (const Address& peer : context_.router.table(table_)->holders(partition::shard_group(shard_.index))) {
-      if (peer == context_.rpc.self() || !context_.rpc.can_reach(peer)) continue;
-      while (co_await copy_from(peer, sets)) restore_those(sets, true);
-    }
-    co_await inherit(sets);
-  } catch (const Error& error) {
-    spdlog::debug("could not copy panes: {}", error.message());
-  }
-  restore_those(sets, false);
-}
-
-// Leaves the others in `sets`.
-void ShardReplica::restore_those(std::vector<SharedSet>& sets, bool only_warm) {
-  std::erase_if(sets, [&](const SharedSet& set) {
-    const SealedPanes& sealed_set = set->sealed_set;
-    if (only_warm && !is_warm(*sealed_set.set(), sealed_set.reach().through, clock_->reading().marks.seal()))
-      return false;
-    if (shard_leader_->is_restoring(sealed_set.set()->id)) shard_leader_->restore(sealed_set);
-    return true;
-  });
-}
-
-// After the table has gained shards, each has a part of the groups of one that there was before.
-Task<> ShardReplica::inherit(std::vector<SharedSet> sets) {
-  const partition::TablePtr table = context_.router.table(table_);
-  if (table->former_shard_count == 0) co_return;
-  const Shard former{shard_.index % table->former_shard_count, table->former_shard_count};
-  for (const Address& node : table->holders(partition::shard_group(former.index))) {
-    for (bool has_more = context_.rpc.can_reach(node); has_more && !sets.empty(); restore_those(sets, true)) {
-      CopyPanes request{table_, former};
-      for (const SharedSet& set : sets) request.sets[set->sealed_set.set()->id] = set->sealed_set.had();
-      CopyPanes::Reply reply =
-          (co_await context_.rpc.call(node, request, kAnswerTimeMax)).value_or(CopyPanes::Reply());
-      has_more = !reply.empty();
-      for (const SharedSet& set : sets) {
-        const SharedPaneSet& def = set->sealed_set.set();
-        if (!reply.contains(def->id)) continue;
-        const Priority priority = reply[def->id].bytes() > kCopyBytesMax ? Priority::kScan : Priority::kPane;
-        absorb(*set,
-               co_await offload(context_.runtime, priority, [def, copy = reply[def->id], shard = shard_] {
-                 return narrowed(def, copy, shard);
-               }));
-      }
-    }
-  }
 }
 
 }  // namespace millrace::window

@@ -14,6 +14,9 @@ constexpr double kNoticeable = 0.1;
 constexpr Duration kPacedFor = 30s;
 constexpr Duration kSetForgottenAfter = 30s;
 constexpr Duration kAnswerGoodFor = 3s;
+// A node with at most this part of a table's partitions is one of many, so others may have room for them.
+constexpr size_t kManyLeaders = 8;
+constexpr Duration kHandsOnFor = 2min;
 
 }  // namespace
 
@@ -63,7 +66,9 @@ void Governor::measure(partition::TableId id, Duration elapsed, std::vector<Tria
                      .used = used,
                      .used_for_revisions = in_seconds(spent.revising) / in_seconds(elapsed),
                      .is_behind = cost->is_behind(now),
-                     .is_suspended = cost->is_suspended()});
+                     .is_suspended = cost->is_suspended(),
+                     .speed = pace.event_seconds,
+                     .may_hand_on = now < table.hands_on_until});
   }
   std::erase_if(table.sets, [&](const auto& set) {
     return now - set.second.worked_at > kSetForgottenAfter && costs.at(set.first).use_count() == 1 &&
@@ -75,13 +80,14 @@ void Governor::measure(partition::TableId id, Duration elapsed, std::vector<Tria
   if (now < table.paced_until) return table.counting.spawn(count_records(id, table));
   table.pace = {};
   table.positions.clear();
+  table.has_counted = false;
 }
 
 // Those that live scans must read. Late records cost what restating them does, and are not among them.
 Task<> Governor::count_records(partition::TableId id, Table& table) const {
   try {
-    const partition::Views views =
-        co_await context_.partitions.read(id, context_.router.table(id)->partition_ids(), {});
+    const auto partitions = context_.router.table(id)->partition_ids();
+    const partition::Views views = co_await context_.partitions.read(id, partitions, {});
     const Instant now = context_.runtime.now();
     const partition::ClockReading& clock = context_.partitions.clock(id)->reading();
     const Timestamp event_time = std::max(clock.event_time.value_or(kBeginningOfTime), clock.marks.seal());
@@ -94,6 +100,9 @@ Task<> Governor::count_records(partition::TableId id, Table& table) const {
       if (after != before.end() && view.records.can_scan_after(after->second, open))
         scans.emplace_back(view.records, lsm::ScanSpec{.time = open, .after = after->second});
     }
+    if (std::exchange(table.has_counted, true) && views.served.size() * kManyLeaders <= partitions.size() &&
+        !std::ranges::equal(std::views::keys(before), std::views::keys(table.positions)))
+      table.hands_on_until = now + kHandsOnFor;
     if (!scans.empty()) {
       table.records_per_partition = co_await offload(context_.runtime, Priority::kPane, [scans] {
         uint64_t records = 0;

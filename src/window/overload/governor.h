@@ -23,8 +23,10 @@ class Governor {
     Instant paced_until;
     std::map<partition::PartitionId, uint64_t> positions;  // Through which records have been counted.
     uint64_t records_per_partition = 0;                    // In the last count.
-    std::set<PaneSetId> wanted;                            // To be suspended too.
-    std::set<PaneSetId> suspended;                         // As the first shard's merger last said.
+    bool has_counted = false;                              // Since it has been paced.
+    Instant hands_on_until;
+    std::set<PaneSetId> wanted;     // To be suspended too.
+    std::set<PaneSetId> suspended;  // As the first shard's merger last said.
     Instant heard_at;
     TaskScope counting;
     TaskScope telling;

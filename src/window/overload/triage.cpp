@@ -17,6 +17,8 @@ constexpr double kResumedUpTo = 0.55;
 // shortage first has time to pass, and the node has time to hand over some of its partitions.
 constexpr int kSecondsBeforeSuspending = 30;
 constexpr int kSecondsIfHopeless = 3;
+// The balancer may need several moves to relieve a node.
+constexpr int kSecondsToHandOn = 90;
 constexpr Duration kResumeAfter = 10s;
 // Sets that resume together share the scans by which they catch up.
 constexpr Duration kResumeEvery = 5s;
@@ -44,7 +46,7 @@ std::vector<Triage::Key> Triage::judge(Instant now, std::span<const Load> loads)
     (load.is_behind ? used : used_by_others) += load.used;
     if (!load.is_behind) continue;
     needed += load.needed + load.used_for_revisions;
-    needed_for_finals += load.needed;
+    needed_for_finals += load.needed / std::max(load.speed, 1.0);
     behind.push_back(load);
   }
   if (needed <= std::max(kModestNeed, kOverloadedFrom * used)) {
@@ -60,7 +62,10 @@ std::vector<Triage::Key> Triage::judge(Instant now, std::span<const Load> loads)
   note_overload(now);
   for (const Load& load : behind) without_revisions_.insert(load.set.first);
   const bool is_hopeless = needed_for_finals > static_cast<double>(workers_);
-  if (overload_.seconds < (is_hopeless ? kSecondsIfHopeless : kSecondsBeforeSuspending)) return {};
+  const int seconds = std::ranges::all_of(behind, &Load::may_hand_on) ? kSecondsToHandOn
+                      : is_hopeless                                   ? kSecondsIfHopeless
+                                                                      : kSecondsBeforeSuspending;
+  if (overload_.seconds < seconds) return {};
   return choose(std::move(behind));
 }
 

@@ -3,9 +3,9 @@
 //
 // Sets are *overloaded* if they are behind, and also need about all that they get. After a stall or a
 // failover they are behind too, but get more than they need. The node first asks for revisions to be dropped,
-// and then for the dearest of those sets to be suspended: soon if they need more than the whole node, and
-// otherwise only if that lasts. It lets a set resume only when its need fits, with
-// room to spare, in what the sets got then.
+// and then for the dearest of those sets to be suspended: soon if they need more than the whole node even
+// once the feeds have caught up, and otherwise only if that lasts. It lets a set resume only when its need
+// fits, with room to spare, in what the sets got then.
 #pragma once
 
 #include <set>
@@ -27,6 +27,8 @@ class Triage {
     double used_for_revisions = 0;
     bool is_behind = false;
     bool is_suspended = false;  // For any node.
+    double speed = 1;           // Of event time. Above one, its feeds are probably catching up.
+    bool may_hand_on = false;   // The node is one of many, and its partitions have lately changed.
   };
 
   explicit Triage(size_t workers) : workers_(workers) {}

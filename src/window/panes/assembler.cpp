@@ -4,6 +4,7 @@
 
 #include "column/flags.h"
 #include "column/kernels.h"
+#include "expr/columns.h"
 
 namespace millrace::window {
 namespace {
@@ -116,6 +117,11 @@ class Assembler::Totals {
     if (groups_.empty()) return;
     const View& view = *binding.view;
     std::optional<Rows> passed;
+    if (binding.has_share_of_values) {
+      result.rows = batch(binding, expr::all_rows(view.plan.rank_column()), order(binding));
+      result.keys = keys(binding, order(binding));
+      return;
+    }
     if (view.having) passed = view.having->filter(batch(binding, view.having_columns, {}));
     if (passed && passed->empty()) return;
     if (view.ranking) return view.ranking->nominate(batch(binding, view.ranking->columns(), passed), result);

@@ -1,13 +1,17 @@
-// Keeps the blocks of packed panes that a piece of work has decoded, for work that reads the same ones often.
+// Keeps the blocks of packed panes that a piece of work has decoded, and the sums of panes that it has made,
+// for work that reads the same ones often.
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
+#include <set>
 
-#include "window/panes/packed_cells.h"
+#include "window/panes/pane.h"
 
 namespace millrace::window {
 
-// Use it on one thread at a time. The panes that it is used for must outlive its use.
+// Safe on any thread. The panes that it is used for must outlive its use.
 class BlockMemo {
  public:
   // While one lasts, this thread reads blocks through the memo.
@@ -29,7 +33,13 @@ class BlockMemo {
 
     Rows groups;
     std::optional<Rows> cells;  // Theirs, unless it hides none.
-    bool is_sorted = false;
+  };
+
+  // By group: whether any of some panes has a cell for it.
+  struct Present {
+    size_t memory_bytes() const { return flags.capacity(); }
+
+    std::vector<uint8_t> flags;
   };
 
   // Once it has this much, it keeps no more.
@@ -38,30 +48,45 @@ class BlockMemo {
   static bool is_in_use() { return current_ != nullptr; }
   size_t memory_bytes() const { return bytes_; }
 
-  // What `read()` gives, or has given before. `part` tells the things of one block apart.
+  // What stands for the sum of these panes in of(). Null if that would not pay: the first time that they are
+  // asked for, and if there is no room for `bytes` more.
+  static const void* name_of_sum(std::span<const SharedPane> panes, size_t bytes) {
+    if (current_ == nullptr || current_->bytes_ + bytes > current_->bytes_max_) return nullptr;
+    std::vector<const Pane*> parts(panes.size());
+    std::ranges::transform(panes, parts.begin(), &SharedPane::get);
+    const std::scoped_lock lock(current_->mutex_);
+    const auto [known, is_new] = current_->sums_.insert(std::move(parts));
+    return is_new ? nullptr : &*known;
+  }
+
+  // What `read()` gives, or has given before. `whole` is a block or names a sum, and `part` tells its things
+  // apart.
   template <class Read, class Value = std::invoke_result_t<Read>>
-  static std::shared_ptr<const Value> of(const PackedCells::Block& block, uintptr_t part, Read read) {
+  static std::shared_ptr<const Value> of(const void* whole, uintptr_t part, Read read) {
     if (current_ == nullptr) return std::make_shared<Value>(read());
     auto& kept = std::get<Kept<Value>>(current_->kept_);
-    if (const auto found = kept.find({&block, part}); found != kept.end()) return found->second;
+    std::unique_lock lock(current_->mutex_);
+    if (const auto found = kept.find({whole, part}); found != kept.end()) return found->second;
+    lock.unlock();
     std::shared_ptr<const Value> value = std::make_shared<Value>(read());
-    if (current_->bytes_ + value->memory_bytes() <= current_->bytes_max_) {
+    lock.lock();
+    if (current_->bytes_ + value->memory_bytes() <= current_->bytes_max_ &&
+        kept.emplace(std::pair(whole, part), value).second)
       current_->bytes_ += value->memory_bytes();
-      kept.emplace(std::pair(&block, part), value);
-    }
     return value;
   }
 
  private:
   template <class Value>
-  using Kept = boost::unordered_flat_map<std::pair<const PackedCells::Block*, uintptr_t>,
-                                         std::shared_ptr<const Value>>;
+  using Kept = boost::unordered_flat_map<std::pair<const void*, uintptr_t>, std::shared_ptr<const Value>>;
 
   static inline thread_local BlockMemo* current_ = nullptr;
 
   size_t bytes_max_;
-  size_t bytes_ = 0;
-  std::tuple<Kept<Shown>, Kept<expr::Accumulator>> kept_;
+  std::atomic<size_t> bytes_ = 0;
+  std::mutex mutex_;
+  std::tuple<Kept<Shown>, Kept<Present>, Kept<expr::Accumulator>> kept_;
+  std::set<std::vector<const Pane*>> sums_;
 };
 
 }  // namespace millrace::window

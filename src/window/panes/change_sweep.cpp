@@ -1,6 +1,8 @@
 #include "window/panes/change_sweep.h"
 
+#include "column/flags.h"
 #include "column/kernels.h"
+#include "expr/columns.h"
 #include "window/panes/sweep.h"
 
 namespace millrace::window {
@@ -85,25 +87,21 @@ ChangeSweep::~ChangeSweep() = default;
 // Only those of the classes that the views take.
 Rows ChangeSweep::groups_touched(TimeRange times) const {
   const Panes& after = *request_.after;
-  const auto classes = after.set->def.has_class_key() && after.keys.rows > 0
-                           ? after.keys.columns.back().as<int32_t>()
-                           : std::span<const int32_t>();
-  const auto is_unwanted = [&](uint32_t group) { return !classes.empty() && classes_[classes[group]] == 0; };
-  Rows groups;
-  std::vector<bool> is_seen(after.keys.rows);
+  std::vector<uint8_t> is_touched(after.keys.rows);
   for (const SharedPane& delta : deltas_.within(times)) {
-    delta->for_each_group([&](RowSpan some) {
-      for (const uint32_t group : some) {
-        if (!is_seen[group] && !is_unwanted(group)) groups.push_back(group);
-        is_seen[group] = true;
-      }
+    delta->for_each_group([flags = is_touched.data()](RowSpan some) {
+      for (const uint32_t group : some) flags[group] = 1;
     });
   }
-  std::ranges::sort(groups);
-  if (!request_.siblings) return groups;
-  groups = request_.siblings->of(after, groups);
-  std::erase_if(groups, is_unwanted);
-  return groups;
+  const auto those_taken = [&](Rows groups) {
+    if (!after.set->def.has_class_key() || groups.empty()) return groups;
+    const auto classes = after.keys.columns.back().as<int32_t>();
+    return expr::gather(
+        groups, rows_where(groups.size(), [&](size_t i) { return classes_[classes[groups[i]]] != 0; }));
+  };
+  const Rows groups = those_taken(
+      rows_where(is_touched.size(), [flags = is_touched.data()](size_t group) { return flags[group] != 0; }));
+  return request_.siblings ? those_taken(request_.siblings->of(after, groups)) : groups;
 }
 
 // The windows that overlap the first share its subset. So a pane is searched at most twice, and a group is
@@ -111,20 +109,17 @@ Rows ChangeSweep::groups_touched(TimeRange times) const {
 void ChangeSweep::turn_to(TimeRange first) {
   SharedPanes before = request_.before;
   SharedPanes after = request_.after;
-  sides_through_ = request_.whole_through;
-  bool takes_all = true;
-  if (first.end > request_.whole_through) {
-    const TimeRange last = windows().last_starting_by(first.end - 1us);
-    const TimeRange times{first.begin, last.end};
-    sides_through_ = last.end;
-    Rows groups = groups_touched(times);
-    // Cutting out most groups costs more than adding up all.
-    takes_all = 2 * groups.size() > after->keys.rows;
-    if (!takes_all) {
-      Subset subset(after->keys, std::move(groups), states_);
-      before = std::make_shared<Panes>(subset.of(*request_.before, times));
-      after = std::make_shared<Panes>(subset.of(*request_.after, times));
-    }
+  const bool is_whole = first.end <= request_.whole_through;
+  sides_through_ = is_whole ? std::min(request_.whole_through, request_.ends.end - 1us)
+                            : windows().last_starting_by(first.end - 1us).end;
+  const TimeRange last = windows().last_ending_by(std::min(sides_through_, request_.ends.end - 1us));
+  const TimeRange times{first.begin, last.end};
+  Rows groups = is_whole ? groups_of_classes(*after, classes_) : groups_touched(times);
+  const bool takes_all = !Subset::pays(*after, groups);
+  if (!takes_all) {
+    Subset subset(after->keys, std::move(groups), states_);
+    before = std::make_shared<Panes>(subset.of_windows(*request_.before, first, last));
+    after = std::make_shared<Panes>(subset.of_windows(*request_.after, first, last));
   }
   if (takes_all && after_ && after_->is_of(*after)) return;
   before_ = std::make_unique<Side>(std::move(before), states_);
@@ -151,8 +146,8 @@ bool ChangeSweep::step(std::vector<Changed>& changed, ResultCpuBudget& budget) {
       }
       keep_differing(*before[view], *after[view]);
       if (before[view]->rows.rows == 0 && after[view]->rows.rows == 0) continue;
-      changed.push_back(
-          {view, !views[view]->view->ranking, std::move(*before[view]), std::move(*after[view])});
+      changed.push_back({view, !views[view]->view->ranking && !views[view]->has_share_of_values,
+                         std::move(*before[view]), std::move(*after[view])});
     }
   }
   return true;

@@ -1,7 +1,9 @@
 #include "window/panes/packed_cells.h"
 
+#include <numeric>
+
 #include "base/finalized.h"
-#include "column/integers.h"
+#include "column/batch_encoding.h"
 #include "expr/columns.h"
 
 namespace millrace::window {
@@ -16,10 +18,17 @@ size_t block_cells_for(const States& states) {
   return is_finalized() && std::ranges::none_of(states, is_list) ? kBlockCells : SIZE_MAX;
 }
 
+// A thorough encoding halves most keys. It would also compress long lists of strings, which is slow.
+void write_keys(const Batch& keys, Buffer& out) {
+  const bool has_much_text =
+      std::ranges::any_of(keys.columns, [](const Column& key) { return key.strings.chars.size() > 1024; });
+  encode_batch(keys, has_much_text ? Effort::kQuick : Effort::kThorough, out);
+}
+
 }  // namespace
 
 void write_block(const Batch& keys, std::span<const expr::Accumulator> states, Buffer& out) {
-  keys.encode(out);
+  write_keys(keys, out);
   for (const expr::Accumulator& state : states) state.save(out);
 }
 
@@ -37,7 +46,7 @@ PackedCells::PackedCells(SharedStates blank, const Batch& keys, RowSpan groups, 
   for (const size_t block_cells = block_cells_for(states); size_ < groups.size();) {
     const size_t count = std::min(block_cells, groups.size() - size_);
     const RowSpan some = cells.subspan(size_, count);
-    keys.take(groups.subspan(size_, count)).encode(out);
+    write_keys(keys.take(groups.subspan(size_, count)), out);
     std::vector<uint32_t> states_at;
     for (const expr::Accumulator& state : states) {
       states_at.push_back(out.size());
@@ -84,7 +93,8 @@ PackedCells::PackedCells(const PackedCells& other, RowSpan numbers)
 
 void PackedCells::add_block(RowSpan groups, std::vector<uint32_t> states_at, Buffer& numbers) {
   const auto [least, greatest] = std::ranges::minmax(groups);
-  blocks_.emplace_back(groups.size(), least, greatest, numbers.size(), std::move(states_at));
+  blocks_.emplace_back(groups.size(), least, greatest, numbers.size(), std::move(states_at),
+                       std::ranges::is_sorted(groups));
   encode_integers<int32_t>({reinterpret_cast<const int32_t*>(groups.data()), groups.size()},
                            Effort::kThorough, numbers);
   size_ += groups.size();
@@ -96,6 +106,10 @@ size_t PackedCells::memory_bytes() const {
 }
 
 void PackedCells::read_groups(const Block& block, Rows& groups) const {
+  if (block.is_consecutive()) {
+    groups.resize(block.size);
+    return std::iota(groups.begin(), groups.end(), block.least);
+  }
   Reader in(groups_.slice(block.groups_at));
   const Buffer decoded = decode_integers<int32_t>(block.size, in);
   groups.assign(elements<uint32_t>(decoded).begin(), elements<uint32_t>(decoded).end());

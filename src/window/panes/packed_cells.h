@@ -30,6 +30,9 @@ class PackedCells {
     uint32_t greatest;
     uint32_t groups_at;
     std::vector<uint32_t> states_at;
+    bool is_sorted;
+
+    bool is_consecutive() const { return is_sorted && greatest - least + 1 == size; }
   };
 
   // `groups` ascend, and have those `cells` of `states`. `keys` are by group. `blank` has no cells.

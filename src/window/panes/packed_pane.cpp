@@ -3,10 +3,40 @@
 #include <bit>
 
 #include "expr/value_hash.h"
+#include "expr/value_shares.h"
 
 namespace millrace::window {
 
 using expr::Accumulator;
+
+namespace {
+
+// `size` of the `count` shares, from `first` on.
+SplitPane shares_of(const PaneSetDef& def, const PackedPane& pane, uint32_t first, uint32_t size,
+                    uint32_t count) {
+  SplitPane shares(size, pane);
+  if (pane.cell_count == 0) return shares;
+  std::vector<Buffer> outs(size);
+  Reader in(pane.cells);
+  const auto copy = [&](const std::function<void()>& read) {
+    const size_t left = in.remaining();
+    read();
+    for (Buffer& out : outs)
+      out.append(pane.cells.view().substr(pane.cells.size() - left, left - in.remaining()));
+  };
+  for (size_t cells = 0; cells < pane.cell_count;) {
+    copy([&] { cells += Batch::decode(in).rows; });
+    for (const expr::State& state : def.states) {
+      expr::counts_distinct(state) ? expr::share_saved_values(in, first, count, outs)
+                                   : copy([&] { Accumulator(state).load(in); });
+    }
+  }
+  copy([&] { in.view(in.remaining()); });
+  for (size_t i = 0; i < size; ++i) shares[i].cells = Bytes::copy_of(outs[i].view());
+  return shares;
+}
+
+}  // namespace
 
 PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<const Accumulator> states) {
   if (keys.rows == 0) return {range, records};
@@ -53,14 +83,19 @@ SplitPane split(const PaneSetDef& def, TimeRange range, uint64_t records, const 
   return parts;
 }
 
-PackedPane part_of(const PaneSetDef& def, PackedPane pane, uint32_t shard, uint32_t shard_count) {
+SplitPane split_by_value(const PaneSetDef& def, const PackedPane& pane, uint32_t shard_count) {
+  return shares_of(def, pane, 0, shard_count, shard_count);
+}
+
+PackedPane part_of(const PaneSetDef& def, PackedPane pane, Shard part) {
+  if (part.is_by_value) return shares_of(def, pane, part.index, 1, part.count)[0];
   States states(def.states.begin(), def.states.end());
   Reader in(pane.cells);
   Buffer out;
   for (size_t left = std::exchange(pane.cell_count, 0); left > 0;) {
     const Batch keys = read_block(in, states);
     left -= keys.rows;
-    const Rows own = by_shard(def, keys, shard_count)[shard];
+    const Rows own = by_shard(def, keys, part.count)[part.index];
     if (own.empty()) continue;
     for (Accumulator& state : states) state = state.take(own);
     write_block(keys.take(own), states, out);

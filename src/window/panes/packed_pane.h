@@ -1,6 +1,7 @@
 // Panes as they travel between nodes.
 #pragma once
 
+#include "window/definition/shard.h"
 #include "window/panes/pane.h"
 #include "window/sharing/pane_set.h"
 
@@ -35,8 +36,10 @@ using SplitPane = std::vector<PackedPane>;
 // Doubling `shard_count`, a power of two, splits shard i into i and i + shard_count.
 SplitPane split(const PaneSetDef& def, TimeRange range, uint64_t records, const Batch& keys,
                 std::span<const expr::Accumulator> states, uint32_t shard_count);
+// Each part has all the cells, with a share of their distinct values. See Spread.
+SplitPane split_by_value(const PaneSetDef& def, const PackedPane& pane, uint32_t shard_count);
 // One shard's part of a pane that was made for fewer shards.
-PackedPane part_of(const PaneSetDef& def, PackedPane pane, uint32_t shard, uint32_t shard_count);
+PackedPane part_of(const PaneSetDef& def, PackedPane pane, Shard part);
 
 // The shard of each row of `keys`.
 Rows shards_of(const PaneSetDef& def, const Batch& keys, uint32_t shard_count);

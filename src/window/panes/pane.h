@@ -65,19 +65,31 @@ class CellPicker {
   Rows groups_in(const Pane& pane);
   // A pane with just their cells, which are loose and not dense.
   Pane cut(const Pane& pane);
-  // Where one of them is in groups().
-  uint32_t place_of(uint32_t group) const;
+  // The same, with each group numbered by its place in groups().
+  Pane cut_by_place(const Pane& pane);
 
  private:
-  using BlockVisitor = std::function<void(const PackedCells::Block&, RowSpan cells, RowSpan groups)>;
+  struct Found {
+    void add(uint32_t cell, uint32_t place) {
+      cells.push_back(cell);
+      places.push_back(place);
+    }
 
-  // Where they are in `groups`.
-  Rows find(RowSpan groups, bool is_sorted);
-  void for_each_block(const Pane& pane, const BlockVisitor& visit);
+    Rows cells;
+    Rows places;  // Of their groups, in `groups_`.
+  };
+
+  // `groups` are by cell.
+  Found find(RowSpan groups, bool is_sorted);
+  Found find_in_sorted(RowSpan groups) const;
+  Found find_by_table(RowSpan groups);
+  Found find(const Pane& pane, const PackedCells::Block& block);
 
   Rows groups_;
   Rows states_;
-  std::vector<bool> is_wanted_;  // By group. Empty until a pane needs it.
+  // Both are by group, and empty until a pane needs them. The first is only for a good part of the groups.
+  Rows place_by_group_;
+  std::vector<bool> is_wanted_;
 };
 
 }  // namespace millrace::window

@@ -24,6 +24,9 @@ class Siblings {
   Rows youngest_;  // By family.
 };
 
+// Those that some views take, in order.
+Rows groups_of_classes(const Panes& panes, const ClassMask& classes);
+
 // Cuts panes down to some groups, which it numbers anew, and to some states. The others are left empty. It
 // cuts a pane once, however many versions of a store have it.
 class Subset {
@@ -31,14 +34,25 @@ class Subset {
   // `groups` and `states` are in order. `keys` are those of the latest panes, which all have one numbering.
   Subset(const Batch& keys, Rows groups, Rows states);
 
+  // Cutting out most groups costs more than adding up all.
+  static bool pays(const Panes& panes, RowSpan groups) { return 2 * groups.size() <= panes.keys.rows; }
+
   // `panes` must outlive this.
   Panes of(const Panes& panes, TimeRange range);
+  // The same for the windows from `first` to `last`, but it may add up panes that none of those tell apart.
+  // If this thread's BlockMemo has seen a stretch before, it keeps the sum of that stretch for all groups. So
+  // many subsets of the same panes each take a cell from one sum, instead of searching every pane.
+  Panes of_windows(const Panes& panes, TimeRange first, TimeRange last);
 
  private:
+  class Sum;
+
+  void add_cuts(std::span<const SharedPane> panes, Panes& subset);
   // Null if it has nothing to give.
   SharedPane cut(const Pane& pane);
 
   Batch keys_;
+  Rows states_;
   CellPicker picker_;
   std::map<const Pane*, SharedPane> cut_;
 };

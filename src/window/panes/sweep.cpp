@@ -1,5 +1,8 @@
 #include "window/panes/sweep.h"
 
+#include "window/panes/one_window.h"
+#include "window/panes/subset.h"
+
 namespace millrace::window {
 
 std::optional<TimeRange> first_with_records(const Panes& panes, const Windows& windows, TimeRange ends) {
@@ -22,33 +25,65 @@ std::optional<TimeRange> last_with_records(const Panes& panes, const Windows& wi
   return {};
 }
 
-Chunk Sweeper::sweep(const Panes& panes, const SweepRequest& request) {
+namespace {
+
+// The windows that one sweep takes, ascending. `rest` gets the ends that are left.
+std::vector<TimeRange> next_windows(const Panes& panes, const Windows& all, const SweepRequest& request,
+                                    TimeRange& rest) {
   constexpr size_t kCellsMax = 1 << 20;
   const size_t count =
       std::clamp<size_t>(kCellsMax / (panes.keys.rows + 1), 1, std::max(request.windows_max, 1U));
   const auto find = request.descending ? last_with_records : first_with_records;
 
-  Chunk chunk{.rest = request.ends};
+  rest = request.ends;
   std::vector<TimeRange> windows;
-  while (windows.size() < count && !is_empty(chunk.rest)) {
-    const std::optional<TimeRange> window = find(panes, binding_->view->windows, chunk.rest);
+  while (windows.size() < count && !is_empty(rest)) {
+    const std::optional<TimeRange> window = find(panes, all, rest);
     if (window) windows.push_back(*window);
     if (request.descending) {
-      chunk.rest.end = window ? window->end : chunk.rest.begin;
+      rest.end = window ? window->end : rest.begin;
     } else {
-      chunk.rest.begin = window ? window->end + 1us : chunk.rest.end;
+      rest.begin = window ? window->end + 1us : rest.end;
     }
   }
-
   if (request.descending) std::ranges::reverse(windows);
+  return windows;
+}
+
+}  // namespace
+
+Chunk sweep_once(const Panes& panes, const SharedBinding& binding, const SweepRequest& request) {
+  Chunk chunk;
+  const std::vector<TimeRange> windows = next_windows(panes, binding->view->windows, request, chunk.rest);
+  if (windows.empty()) return chunk;
+  Sweeper sweeper(*panes.set, binding);
+  if (Rows groups = groups_of_classes(panes, binding->classes); Subset::pays(panes, groups)) {
+    const std::set states(binding->states.begin(), binding->states.end());
+    Subset subset(panes.keys, std::move(groups), {states.begin(), states.end()});
+    chunk.results =
+        sweeper.assemble(subset.of_windows(panes, windows.front(), windows.back()), windows, request);
+  } else {
+    chunk.results = sweeper.assemble(panes, windows, request);
+  }
+  return chunk;
+}
+
+Chunk Sweeper::sweep(const Panes& panes, const SweepRequest& request) {
+  Chunk chunk;
+  chunk.results = assemble(panes, next_windows(panes, binding_->view->windows, request, chunk.rest), request);
+  return chunk;
+}
+
+std::vector<WindowResult> Sweeper::assemble(const Panes& panes, std::span<const TimeRange> windows,
+                                            const SweepRequest& request) {
+  std::vector<WindowResult> results;
   for (const TimeRange window : windows) {
     const Status status = window.end <= request.sealed_through ? Status::kFinal : request.otherwise;
-    slider_.move_to(panes, window);
-    chunk.results.push_back(
-        std::move(*assembler_.assemble(panes, slider_, window, status, {&binding_, 1})[0]));
+    results.push_back(
+        std::move(*assemble_window(assembler_, slider_, panes, window, status, {&binding_, 1})[0]));
   }
-  if (request.descending) std::ranges::reverse(chunk.results);
-  return chunk;
+  if (request.descending) std::ranges::reverse(results);
+  return results;
 }
 
 }  // namespace millrace::window

@@ -30,6 +30,10 @@ struct SweepRequest {
   Status otherwise = Status::kProvisional;
 };
 
+// As Sweeper::sweep(), for a reader that will not come back. A set may serve hundreds of views that each take
+// a few of its classes, and this adds up only those.
+Chunk sweep_once(const Panes& panes, const SharedBinding& binding, const SweepRequest& request);
+
 // Use it on one thread at a time, with the panes of one store.
 class Sweeper {
  public:
@@ -38,6 +42,9 @@ class Sweeper {
 
   // Takes fewer windows the more groups there are, so that it stays short.
   Chunk sweep(const Panes& panes, const SweepRequest& request);
+  // Only of these windows, which ascend.
+  std::vector<WindowResult> assemble(const Panes& panes, std::span<const TimeRange> windows,
+                                     const SweepRequest& request);
 
  private:
   SharedBinding binding_;

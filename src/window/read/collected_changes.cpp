@@ -49,7 +49,7 @@ Task<std::vector<PanesFound>> pull_changes(const Context& context, SharedPaneSet
     request.sets.push_back({.set = set, .range = range, .changes = kind});
   Pulled pulled = co_await pull(context, std::move(request), table->partition_ids(), kPatience);
   if (!pulled.missing.empty()) throw partition::unreachable(*table, pulled.missing);
-  if (!pulled.is_consistent || pulled.cutoff > range.begin)
+  if (!pulled.is_consistent || set->whole_from(pulled.cutoff) > range.begin)
     throw Error(sqlstate::kUnavailable, "table \"{}\" has lost records meanwhile", table->name);
   co_return std::move(pulled.sets);
 }
@@ -81,11 +81,12 @@ Task<std::set<TimeRange>> CollectedChanges::find_later_moves(std::vector<TimeRan
                                                              partition::ClockState marks) const {
   if (windows.empty()) co_return {};
   const partition::TablePtr table = context_.router.table(view_->table());
-  const bool can_move = can_change_groups(states_view_->plan, *table);
+  const bool can_move = view_->def->reach > 0us || can_change_groups(states_view_->plan, *table);
   if (!can_move && view_->def->dimensions.empty()) co_return {};
   // Pending changes have no number of their own, so only their count tells the later ones apart.
   const std::vector<PanesFound> found = co_await pull_changes(
-      context_, set_, intersection(hull(windows.front(), windows.back()), {.begin = marks.cutoff}),
+      context_, set_,
+      intersection(hull(windows.front(), windows.back()), {.begin = view_->def->whole_from(marks.cutoff)}),
       {ChangesWanted{.after = has_pending() ? after_ : through_, .removed = true}}, marks, pin_.get());
   const PanesFound& later = found.front();
   // After a change of a key's colocated rows, one of its groups would join the new rows and another the old.
@@ -107,7 +108,7 @@ Task<> CollectedChanges::add(EndSet altered, uint32_t through, const partition::
   const Windows& windows = view_->windows;
   const ChangedWindows changed = changed_after(through_, marks);
   const Timestamp first_whole = first_whole_end(windows, input_cutoff(context_, *view_, marks));
-  altered = altered.within({.begin = std::max(first_whole, marks.cutoff + 1us)});
+  altered = altered.within({.begin = std::max(first_whole, view_->def->whole_from(marks.cutoff) + 1us)});
   unknown_.merge(changed.ends(~ChangedWindows::kLogged));
   bool is_known = !view_->ranking && !view_->depends_on_window && !changed.has_new_meaning;
   if (is_known && !altered.empty() && !set_) {
@@ -118,7 +119,8 @@ Task<> CollectedChanges::add(EndSet altered, uint32_t through, const partition::
   }
   if (is_known && !altered.empty()) {
     std::vector<PanesFound> found = co_await pull_changes(
-        context_, set_, intersection(windows.covered_by(altered.hull()), {.begin = marks.cutoff}),
+        context_, set_,
+        intersection(windows.covered_by(altered.hull()), {.begin = view_->def->whole_from(marks.cutoff)}),
         {ChangesWanted{through_, through}, ChangesWanted{through_, through, true}}, marks, pin_.get());
     size_t cells = 0;
     size_t bytes = 0;

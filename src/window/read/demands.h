@@ -20,6 +20,7 @@ struct Required {
   // The reader is sending the changes after this restatement. It also gets the windows that the cutoff has
   // passed since those were made, whose records are kept for it.
   uint32_t sends_after = UINT32_MAX;
+  bool awaits_panes = false;  // See ReadWindows.
 };
 
 class PinnedRead;

@@ -42,7 +42,7 @@ Task<TimeRange> find_written_windows(const Context& context, SharedView view, pa
 Task<TimeRange> find_lost_windows(const Context& context, SharedView view,
                                   const partition::ClockState& marks) {
   const partition::RollupMark rollup = *marks.rollups.of_view(view->def->plan_id());
-  const Timestamp cutoff = marks.cutoff;
+  const Timestamp cutoff = view->def->whole_from(marks.cutoff);
   co_await find_saved_table(context, rollup.saved_in);
   co_return co_await find_lost_windows(context.router, view->plan.window, rollup, cutoff);
 }

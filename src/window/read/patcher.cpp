@@ -1,5 +1,7 @@
 #include "window/read/patcher.h"
 
+#include <deque>
+
 #include "base/stoppable.h"
 #include "window/definition/listed_groups.h"
 #include "window/read/recomputation.h"
@@ -268,31 +270,54 @@ Task<> Patcher::read_again(Work work) {
       });
 }
 
+// Windows that touch each other are read together, since each read has to go through all the views below.
 Task<> Patcher::read_source_again(Work work) {
+  std::deque<Touched*> unread;
+  std::vector<Batch> keys;
   for (Touched& touched : *work) {
     if (touched.needs_computing || touched.to_read.rows == 0) continue;
+    unread.push_back(&touched);
+    keys.push_back(touched.to_read);
     context_.runtime.metrics()["window_groups_read_again_total"] +=
         static_cast<int64_t>(touched.to_read.rows);
-    const SharedView narrow = co_await offload(
-        context_.runtime, Priority::kScan,
-        [view = view_, table = context_.router.table(view_->table()), keys = touched.to_read] {
-          return only_states(*narrowed(view, terms_passing(keys), *table), *table);
-        });
-    const TimeRange window = touched.window;
-    Recomputation recomputation(context_, narrow, {.of_source = of_source_});
-    Chunk chunk = co_await recomputation.take({window.end, window.end + 1us}, marks_);
+  }
+  if (unread.empty()) co_return;
+  const SharedView narrow = co_await offload(
+      context_.runtime, Priority::kScan,
+      [view = view_, table = context_.router.table(view_->table()), keys = std::move(keys)] {
+        return only_states(*narrowed(view, terms_passing(distinct_keys(keys)), *table), *table);
+      });
+  const auto are_apart = [](const Touched* a, const Touched* b) { return a->window.end < b->window.begin; };
+  for (std::optional<Recomputation> recomputation; !unread.empty();) {
+    if (!recomputation)
+      recomputation.emplace(context_, narrow, Recomputation::Options{.of_source = of_source_});
+    const auto gap = std::ranges::adjacent_find(unread, are_apart);
+    const Timestamp first = unread.front()->window.end;
+    const TimeRange ends{first, (gap == unread.end() ? unread.back() : *gap)->window.end + 1us};
+    const auto lacks_first = [first](const Chunk& chunk) { return chunk.rest.contains(first); };
+    Chunk chunk = co_await recomputation->take(ends, marks_);
     // If a dimension has changed meanwhile, it reads the source at a pinned moment the second time.
-    if (!is_empty(chunk.rest)) chunk = co_await recomputation.take(chunk.rest, marks_);
-    if (chunk.results.empty()) {
-      touched.needs_computing = !is_empty(chunk.rest);
+    if (lacks_first(chunk)) chunk = co_await recomputation->take(chunk.rest, marks_);
+    if (lacks_first(chunk)) {
+      unread.front()->needs_computing = true;
+      unread.pop_front();
+      recomputation.reset();
       continue;
     }
-    const WindowResult& found = chunk.results.front();
-    touched.needs_computing = found.error.has_value();
-    if (touched.needs_computing || found.keys.rows == 0) continue;
-    touched.after = co_await offload(context_.runtime, Priority::kScan, [found, keys = touched.to_read] {
-      return GroupStates{found.keys, found.rows}.take(rows_among(found.keys, keys));
-    });
+    const Timestamp read_before = is_empty(chunk.rest) ? ends.end : chunk.rest.begin;
+    for (; !unread.empty() && unread.front()->window.end < read_before; unread.pop_front()) {
+      Touched& touched = *unread.front();
+      const auto found = std::ranges::find(chunk.results, touched.window.end,
+                                           [](const WindowResult& result) { return result.window.end; });
+      if (found == chunk.results.end()) continue;
+      touched.needs_computing = found->error.has_value();
+      if (touched.needs_computing || found->keys.rows == 0) continue;
+      touched.after =
+          co_await offload(context_.runtime, Priority::kScan, [result = *found, wanted = touched.to_read] {
+            return GroupStates{result.keys, result.rows}.take(rows_among(result.keys, wanted));
+          });
+    }
+    if (read_before == ends.end) recomputation.reset();
   }
 }
 

@@ -5,8 +5,8 @@
 #include "window/definition/cut_window.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
-#include "window/merging/shard_combiner.h"
 #include "window/read/lost_windows.h"
+#include "window/read/shard_answers.h"
 #include "window/source/survey.h"
 
 namespace millrace::window {
@@ -18,6 +18,10 @@ constexpr int kPatchedWindowsMax = 64;
 constexpr size_t kSoughtKeysMax = 64;
 // Of shards that do not agree.
 constexpr int kAsksMax = 4;
+// A reader of changed windows then goes on asking. It pauses once for each busy slice's worth of records that
+// it would otherwise scan.
+constexpr Duration kAgreementPause = 500ms;
+constexpr uint64_t kPausesMax = 40;
 // A reader that will take what there is must not spend all its time waiting for the clock.
 constexpr Duration kIncompleteClockPatience = 1500ms;
 constexpr Duration kIncompleteMergerPatience = 2s;
@@ -27,52 +31,6 @@ constexpr Duration kWatchPatience = 4s;
 constexpr Duration kSealPatience = 2s;
 constexpr Duration kClockMovedPatience = 8s;
 
-// The answers of shards that may have come differently far.
-ReadWindows::Answer joined(const ReadWindows& request, std::span<const ReadWindows::Answer> shards) {
-  ReadWindows::Answer all{.held = {}};
-  for (const ReadWindows::Answer& shard : shards) all.held = intersection(all.held, shard.held);
-  if (std::ranges::any_of(shards, [](const ReadWindows::Answer& shard) { return !shard.rest; })) return all;
-  TimeRange done = request.ends;
-  for (const ReadWindows::Answer& shard : shards) {
-    if (is_empty(*shard.rest)) continue;
-    done = intersection(
-        done, request.descending ? TimeRange{.begin = shard.rest->end} : TimeRange{.end = shard.rest->begin});
-  }
-  all.rest =
-      request.descending ? TimeRange{request.ends.begin, done.begin} : TimeRange{done.end, request.ends.end};
-
-  std::map<Timestamp, std::vector<SharedWindowVersion>> by_end;
-  for (size_t shard = 0; shard < shards.size(); ++shard) {
-    for (const SharedWindowVersion& window_version : shards[shard].window_versions) {
-      const Timestamp end = window_version->result.window.end;
-      if (done.contains(end)) by_end.try_emplace(end, shards.size()).first->second[shard] = window_version;
-    }
-  }
-  for (const auto& [end, window_versions] : by_end)
-    all.window_versions.push_back(window::joined(window_versions));
-  if (request.descending) std::ranges::reverse(all.window_versions);
-  return all;
-}
-
-Task<ReadWindows::Answer> read_from(const Context& context, ReadWindows request,
-                                    ShardCombiner::For audience) {
-  const partition::TableId table = request.role.table;
-  const auto sources = sources_for(context, table, audience);
-  if (sources.empty()) co_return {};
-  std::vector<ReadWindows::Answer> answers(sources.size());
-  co_await for_each_index(context.runtime, sources.size(), sources.size(), [&](size_t i) -> Task<> {
-    const auto& [group, role] = sources[i];
-    ReadWindows own = request;
-    own.role = role;
-    std::optional<ReadWindows::Answer> answer = co_await partition::ask_role(
-        context.router, table, group, request.patience, kAnswerTimeMax, [&] { return own; });
-    if (!answer)
-      throw partition::unreachable(*context.router.table(table), std::array{to_blame(context, table, group)});
-    answers[i] = std::move(*answer);
-  });
-  co_return joined(request, answers);
-}
-
 // Whether storage can seek the groups' records.
 bool names_few_keys(const View& view, const GroupTerms& groups, const partition::TableDef& table) {
   const auto first = std::ranges::find_if(table.key, [&](uint32_t key) { return key != table.event_time; });
@@ -81,6 +39,11 @@ bool names_few_keys(const View& view, const GroupTerms& groups, const partition:
     return bound && first != table.key.end() && bound->column == *first &&
            bound->relation == expr::Bound::Relation::kEqual && bound->values.size() <= kSoughtKeysMax;
   });
+}
+
+// As a view of rows usually has. Computing such a window costs no more than patching it.
+bool has_short_windows(const View& view) {
+  return view.def->is_of_rows() && view.plan.window.slide <= kLivePaneMax;
 }
 
 struct Heard {
@@ -110,11 +73,25 @@ Task<Heard> hear_clock(const Context& context, partition::TableId table, Duratio
   co_return {or_throw(std::move(reading))};
 }
 
-}  // namespace
-
-Task<ReadWindows::Answer> read_shards(const Context& context, ReadWindows request) {
-  return read_from(context, request, ShardCombiner::For::kBranch);
+bool is_for_changes(const std::optional<Required>& required) {
+  return required && required->sends_after != UINT32_MAX;
 }
+
+// Hundreds of subscribers may read the windows that one restatement changed, and asking the clock takes a
+// round of its replicas. They need only what this node has heard, since they will be told of any later
+// change. Saved windows are trusted only by a reading that is confirmed.
+std::optional<partition::ClockReading> sufficient_reading(const Context& context, const View& view,
+                                                          const std::optional<Required>& required) {
+  if (!is_for_changes(required) || required->counts_pending) return {};
+  const std::shared_ptr<partition::ClockFollower> clock = context.partitions.clock(view.table());
+  const partition::ClockState& marks = clock->reading().marks;
+  if (!clock->in_touch() || clock->reading().version == 0 || marks.seal() < required->watermark ||
+      marks.restatements.done < required->restated || marks.rollups.of_view(view.def->plan_id()) != nullptr)
+    return {};
+  return clock->reading();
+}
+
+}  // namespace
 
 Task<partition::ClockReading> latest_clock_reading(const Context& context, partition::TableId table) {
   co_return (co_await hear_clock(context, table, kClockPatience)).reading;
@@ -168,7 +145,11 @@ Task<> WindowReader::begin() {
 }
 
 Task<> WindowReader::read_marks() {
-  Heard heard = co_await hear_clock(context_, view_->table(), clock_patience());
+  // It comes here again only if that reading was too old.
+  std::optional<partition::ClockReading> known;
+  if (clock_.version == 0 && !is_source_) known = sufficient_reading(context_, *view_, demands_.required);
+  Heard heard{known ? std::move(*known) : partition::ClockReading(), false};
+  if (!known) heard = co_await hear_clock(context_, view_->table(), clock_patience());
   clock_is_fresh_ = heard.is_fresh;
   unsaved_.forget();  // There may have been a loss.
   if (heard.is_fresh || heard.reading.version > clock_.version) clock_ = std::move(heard.reading);
@@ -276,13 +257,27 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
                       pending_.overlaps(ends),
                       demands_.required && demands_.required->is_for_subscriber,
                       view_->shows_states};
+  request.awaits_panes = demands_.required && demands_.required->awaits_panes;
   try {
+    const bool has_pending = request.has_pending;
     for (int asked = 1;; ++asked) {
-      ReadWindows::Answer answer = co_await read_from(context_, request, ShardCombiner::For::kThisNode);
-      if (asked == kAsksMax || std::ranges::all_of(answer.window_versions, &WindowVersion::is_consistent))
-        co_return answer;
+      ReadWindows::Answer answer = co_await read_shards(context_, request, ShardCombiner::For::kThisNode);
+      std::optional<uint64_t> records;  // Of the largest window whose pieces differ.
+      for (const SharedWindowVersion& window_version : answer.window_versions) {
+        if (!window_version->is_consistent())
+          records = std::max(records.value_or(0), window_version->basis.records);
+      }
+      if (!records) co_return answer;
+      const uint64_t pauses = is_for_changes(demands_.required)
+                                  ? std::min(*records / (context_.tuning.busy_slice_records + 1), kPausesMax)
+                                  : 0;
+      if (std::cmp_greater_equal(asked, kAsksMax + pauses)) co_return answer;
       ++context_.runtime.metrics()["window_shard_disagreements_total"];
-      request.has_pending = request.together = true;
+      // On slow nodes, the rounds that many readers ask for keep the shards apart. The next seal or
+      // restatement brings them together.
+      request.together = asked < kAsksMax;
+      request.has_pending = request.together || has_pending;
+      if (!request.together) co_await sleep(context_.runtime, kAgreementPause);
     }
   } catch (const Error& error) {
     if (!request_.allow_incomplete || !error.is(sqlstate::kUnavailable)) throw;
@@ -344,7 +339,14 @@ Task<WindowReader::Stretch> WindowReader::take() {
   const TimeRange ends = request_.ends;
   const SourceChoice choice = choose_source(sources_, ends, request_.descending);
   TimeRange some = view_->windows.trimmed(choice.ends);
-  if (choice.source == Source::kRecords) {
+  const bool reads_across_saved = choice.source == Source::kRecords && !only_ && has_short_windows(*view_);
+  if (reads_across_saved) {
+    // A read for each outdated window, and one for each gap, may cost far more than the gaps' records.
+    const TimeRange reached = request_.descending ? TimeRange{some.begin - reach_, some.end}
+                                                  : TimeRange{some.begin, some.end + reach_};
+    some = view_->windows.trimmed(
+        intersection(intersection(reached, ends), intersection(sources_.whole, sources_.unheld)));
+  } else if (choice.source == Source::kRecords) {
     const Timestamp first = request_.descending ? some.end - 1us : some.begin;
     some = view_->windows.trimmed(intersection(some, unsaved_.tried().stretch_around(first)));
     if (const TimeRange outdated = worth_patching(some); outdated.contains(first)) {
@@ -355,7 +357,9 @@ Task<WindowReader::Stretch> WindowReader::take() {
         rest = view_->windows.trimmed(co_await recomputation_.skip_empty(some, clock_.marks));
       }
       if (!is_empty(rest) && !is_empty(worth_patching(rest))) {
-        co_await unsaved_.find(worth_patching(rest), clock_.marks, demands_);
+        const TimeRange patched = worth_patching(rest);
+        co_await unsaved_.find(patched, clock_.marks, demands_);
+        co_await check_cutoff(patched.begin);
         note_changes();
       }
       co_return {.rest = left_of(ends, some, rest, request_.descending)};
@@ -366,7 +370,8 @@ Task<WindowReader::Stretch> WindowReader::take() {
   Stretch stretch = co_await (choice.source == Source::kMergers ? take_from_mergers(some)
                               : choice.source == Source::kSaved ? take_saved(some)
                                                                 : take_recomputed(some));
-  if (only_ && !stretch.window_versions.empty()) note_pace(context_.runtime.now() - began);
+  if (only_ ? !stretch.window_versions.empty() : reads_across_saved)
+    note_pace(context_.runtime.now() - began);
   // They may be ahead of row changes that the mergers published while they still held these windows.
   if (choice.source != Source::kMergers && view_->has_panes() && demands_.required &&
       demands_.required->is_for_subscriber && !stretch.window_versions.empty())
@@ -378,10 +383,12 @@ Task<WindowReader::Stretch> WindowReader::take() {
   co_return stretch;
 }
 
-// The records of unwanted windows are never scanned. From any other source, each read costs many round trips.
+// The records of unwanted windows are scanned only if those are short. From any other source, each read costs
+// many round trips.
 TimeRange WindowReader::within_reach(TimeRange ends, Source source) const {
   if (!only_ || is_empty(ends) || !only_->contains(ends.begin)) return ends;
-  const Duration reach = source == Source::kRecords && !view_->is_stacked() ? 0us : reach_;
+  const bool has_dear_gaps = source == Source::kRecords && !view_->is_stacked() && !has_short_windows(*view_);
+  const Duration reach = has_dear_gaps ? 0us : reach_;
   const Timestamp end =
       std::max(only_->stretch_around(ends.begin).end, ends.begin + std::min(reach, ends.end - ends.begin));
   return view_->windows.trimmed(only_->within(intersection(ends, {.end = end})).hull());
@@ -473,7 +480,7 @@ Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
       pass_over_saved();
       co_return stretch;
     }
-    for (SavedWindow& window : windows) window.forget_erased_values(clock_.marks);
+    for (SavedWindow& window : windows) window.forget_erased_values(clock_.marks, view_->def->reach);
     stretch.window_versions = co_await unsaved_.load(saved_reader_, saved_in, windows, groups_);
     if (stretch.window_versions.size() == windows.size()) stretch.rest = rest;
   } catch (const Error& error) {
@@ -505,10 +512,28 @@ Task<WindowReader::Stretch> WindowReader::take_recomputed(TimeRange ends) {
   ++context_.runtime.metrics()["window_recomputations_total"];
   const bool goes_on = only_ && only_->overlaps({ends.end, request_.ends.end});
   Chunk chunk = co_await recomputation_.take(ends, clock_.marks, goes_on);
+  co_await check_cutoff(ends.begin);
   Stretch stretch{.rest = chunk.rest};
   for (WindowResult& result : chunk.results)
     stretch.window_versions.push_back(std::make_shared<WindowVersion>(std::move(result)));
   co_return stretch;
+}
+
+// A roll-up's window stays as it was saved once retention has cut into it. But the leaders still give its
+// records for a while, and later changes with them, and only the clock knows at once of a new cutoff. So call
+// this after reading the records of the windows that end from `first` on. It throws kClockMoved.
+Task<> WindowReader::check_cutoff(Timestamp first) {
+  if (view_->is_stacked() || saved_state_ != SavedState::kTrusted || demands_.pin || first > seal() ||
+      clock_.marks.rollups.of_view(view_->def->plan_id()) == nullptr)
+    co_return;
+  const Heard heard = co_await hear_clock(context_, view_->table(), clock_is_fresh_ ? clock_patience() : 0s);
+  clock_is_fresh_ &= heard.is_fresh;
+  const partition::ClockState& marks = heard.reading.marks;
+  const Timestamp cutoff =
+      demands_.required ? marks.cutoff_for_changes_after(demands_.required->sends_after) : marks.cutoff;
+  if (first < first_whole_end(view_->windows, view_->def->whole_from(cutoff)))
+    throw Error(kClockMoved, "retention has cut into a window of view \"{}\" while it was read",
+                view_->def->name);
 }
 
 // Such a loss may have taken windows that `clock_` calls saved.
@@ -589,7 +614,19 @@ Task<std::optional<WindowResult>> WindowReader::next_whole() {
   const SharedWindowVersion window_version = co_await next_window_version();
   if (!window_version || !window_version->is_paged())
     co_return window_version ? std::optional(window_version->result) : std::nullopt;
-  co_return co_await PageReader(context_, view_, window_version).whole();
+  co_return co_await pages_of(window_version).whole();
+}
+
+// Another reader could not tell this one's caller what it has left out, so it leaves out nothing.
+LastingPages WindowReader::pages_of(SharedWindowVersion window_version) const {
+  const auto make_reader = [this](TimeRange ends) {
+    auto reader = std::make_unique<WindowReader>(
+        context_, view_, ReadRequest{.view = request_.view, .ends = ends, .terms = request_.terms});
+    reader->demands_ = demands_;
+    if (is_source_) reader->serve_as_source(demands_);
+    return reader;
+  };
+  return {context_, view_, std::move(window_version), make_reader};
 }
 
 // Whether it has all its records, but its rows did not fit in memory.
@@ -603,26 +640,34 @@ Task<SharedWindowVersion> WindowReader::next_of_any_size() {
   co_return window_version ? co_await secured(window_version) : nullptr;
 }
 
-// The same window, in a form that can be read to its end. Mergers can compute a closed window's pages again,
-// but they lose an open one's when they fail over or run short of memory. So those go to this node's disk
-// before the first is given out, since that cannot be taken back.
+// The same window, in a form that LastingPages can read to its end.
 Task<SharedWindowVersion> WindowReader::secured(SharedWindowVersion window_version) {
   const WindowResult& result = window_version->result;
   if (needs_parts(result)) co_return co_await recompute_to_disk(result.window);
-  if (is_closed(result.status) || !window_version->is_paged()) co_return window_version;
+  if (!needs_spooling(context_, *view_, *window_version)) co_return window_version;
+  std::optional<Error> loss;
   try {
     co_return co_await PageReader(context_, view_, window_version).spooled();
   } catch (const Error& error) {
-    if (error.is(SpillSpace::kDiskFull)) co_return window_version;
     if (!error.is(sqlstate::kUnavailable)) throw;
+    loss = error;
   }
-  co_return co_await recompute_to_disk(result.window);
+  disputed_.add({result.window.end, result.window.end + 1us});
+  try {
+    co_return co_await recompute_to_disk(result.window);
+  } catch (const Error& error) {
+    // The window is not known to need the disk, so another try may do without it.
+    if (error.is(SpillSpace::kDiskFull)) throw Error(*loss);
+    throw;
+  }
 }
 
 Task<SharedWindowVersion> WindowReader::recompute_to_disk(TimeRange window) {
   try {
-    co_return marked_if_disputed(
-        co_await Recomputation(context_, narrowed_, {.of_source = demands_}).spool(window, clock_.marks));
+    SharedWindowVersion spooled =
+        co_await Recomputation(context_, narrowed_, {.of_source = demands_}).spool(window, clock_.marks);
+    co_await check_cutoff(window.end);
+    co_return marked_if_disputed(std::move(spooled));
   } catch (const Error& error) {
     throw error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
   }
@@ -632,6 +677,7 @@ Task<WindowResult> WindowReader::next_part() {
   try {
     auto& parts = std::get<InParts>(in_hand_);
     Recomputation::Part part = co_await parts.recomputation.take_part(parts.window, clock_.marks);
+    co_await check_cutoff(parts.window.end);
     if (part.is_last) in_hand_.emplace<std::monostate>();
     if (lacks_label(part.result)) part.result.status = Status::kRestated;
     co_return std::move(part.result);
@@ -649,16 +695,15 @@ Task<std::optional<WindowResult>> WindowReader::next_rows() {
     if (!window_version) co_return std::nullopt;
     // Each part would read all of a stacked view's source again, and an open window changes between them.
     const bool spools = view_->is_stacked() || window_version->result.window.end > clock_.marks.seal();
-    if (spools) window_version = co_await secured(window_version);
     if (!spools && needs_parts(window_version->result)) {
       in_hand_.emplace<InParts>(context_, narrowed_, window_version->result.window);
-    } else if (window_version->is_paged()) {
-      in_hand_.emplace<PageReader>(context_, view_, window_version);
     } else {
-      co_return window_version->result;
+      window_version = co_await secured(window_version);
+      if (!window_version->is_paged()) co_return window_version->result;
+      in_hand_.emplace<LastingPages>(pages_of(window_version));
     }
   }
-  auto* pages = std::get_if<PageReader>(&in_hand_);
+  auto* pages = std::get_if<LastingPages>(&in_hand_);
   if (pages == nullptr) co_return co_await next_part();
   WindowResult part = co_await pages->next();
   if (!pages->has_more()) in_hand_.emplace<std::monostate>();

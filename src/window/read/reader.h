@@ -7,7 +7,7 @@
 
 #include "window/definition/variants.h"
 #include "window/merging/protocol.h"
-#include "window/read/pages.h"
+#include "window/read/lasting_pages.h"
 #include "window/read/recomputation.h"
 #include "window/read/saved.h"
 #include "window/read/sources.h"
@@ -33,6 +33,8 @@ class WindowReader final : public Reading {
   bool has_window_version() const { return !ready_.empty(); }
   // As next_window_version(), with its rows, however many.
   Task<std::optional<WindowResult>> next_whole();
+  // The rows of a window that it has given. They must not outlive it.
+  LastingPages pages_of(SharedWindowVersion window_version) const;
 
   void require(Required required) { demands_.required = required; }
   void use(std::shared_ptr<const Subtotals> subtotals) { demands_.subtotals = std::move(subtotals); }
@@ -109,6 +111,7 @@ class WindowReader final : public Reading {
   void keep_consistent(ReadWindows::Answer& answer, TimeRange ends);
   SharedWindowVersion marked_if_disputed(SharedWindowVersion window_version) const;
   Task<> check_seal();
+  Task<> check_cutoff(Timestamp first);
   Task<ReadWindows::Answer> ask_mergers_while_sealing(TimeRange ends);
   void make_some_ready();
   bool lacks_label(const WindowResult& result) const;
@@ -154,11 +157,8 @@ class WindowReader final : public Reading {
   std::deque<SharedWindowVersion> taken_;
   TimeRange empty_due_{kEndOfTime, kEndOfTime};
   std::deque<SharedWindowVersion> ready_;
-  std::variant<std::monostate, PageReader, InParts> in_hand_;  // The window of which some rows were given.
+  std::variant<std::monostate, LastingPages, InParts> in_hand_;  // The window of which some rows were given.
 };
-
-// Asks every shard's merger, and joins their answers. Throws if one has none.
-Task<ReadWindows::Answer> read_shards(const Context& context, ReadWindows request);
 
 inline constexpr Duration kClockPatience = 8s;
 

@@ -4,6 +4,7 @@
 #include "expr/rewrite.h"
 #include "window/definition/marks.h"
 #include "window/merging/protocol.h"
+#include "window/read/pages.h"
 #include "window/sharing/sharing.h"
 #include "window/source/survey.h"
 
@@ -115,6 +116,15 @@ std::optional<Error> Recomputation::warning() const {
 
 void Recomputation::annotate(WindowResult& result, const partition::ClockState& marks) const {
   window::annotate(result, marks, Dependencies::of(*view_));
+  // A partition may have told the clock of a write since, just before it answered. See UnheardWrite.
+  const partition::ClockState& latest = context_.partitions.clock(view_->table())->reading().marks;
+  if (is_closed(result.status) && result.window.end <= latest.seal()) {
+    std::vector<std::string>& names = result.missing_feeds;
+    for (std::string& name : latest.missing_feeds(result.window)) {
+      if (!std::ranges::binary_search(names, name))
+        names.insert(std::ranges::lower_bound(names, name), std::move(name));
+    }
+  }
   if (source_) source_->annotate(result);
 }
 
@@ -221,7 +231,8 @@ Task<std::optional<DimensionStamp>> Recomputation::survey_dimensions(TimeRange t
                                  kPatience);
   leave_out(std::move(found.missing));
   source_counts_pending_ = std::ranges::any_of(found.changes, [&](const partition::Change& change) {
-    return change.removes && change.times.overlaps(time) && change.reaches(view_->def->dimensions);
+    const std::optional<partition::Change> effect = effect_of(change, Dependencies::of(*view_));
+    return effect && effect->removes && effect->times.overlaps(time);
   });
   co_return found.joined.transform([](const JoinedState& joined) { return joined.stamp; });
 }
@@ -490,7 +501,7 @@ Task<SharedWindowVersion> Recomputation::spool_parts(TimeRange window, const par
   co_await begin_slices(marks);
   ranked_ = {};
   ranked_records_.clear();
-  const size_t page_rows = 2 * Piece::kPageRows / slice_.count;
+  const size_t page_rows = std::max<size_t>(2 * context_.tuning.page_rows / slice_.count, 1);
   bool is_last = false;
   for (uint32_t index = 0; !is_last; ++index) {
     Part part{window_version.result, index + 1 == slice_.count};
@@ -527,18 +538,13 @@ Task<Recomputation::Part> Recomputation::sweep_part(TimeRange window, const part
   for (slice_.index = 0; slice_.index < slice_.count; ++slice_.index) {
     for (WindowResult& slice : (co_await sweep({window.end, window.end + 1us}, marks)).results) {
       if (slice.error) co_return Part{std::move(slice)};
+      slice = after_key(slice, last_key_);
       const auto rows = std::views::iota(size_t{0}, slice.rows.rows);
-      const auto first_where_not = [&](auto holds) {
-        return std::ranges::partition_point(rows, holds) - rows.begin();
-      };
-      const auto is_given = [&](size_t row) {
-        return last_key_.rows > 0 && !(KeyedRow{&last_key_, 0} < KeyedRow{&slice.keys, row});
-      };
       const auto is_in_reach = [&](size_t row) {
         return bound.rows == 0 || KeyedRow{&slice.keys, row} < KeyedRow{&bound, 0};
       };
       std::vector both{std::move(part.result),
-                       slice_of(slice, first_where_not(is_given), first_where_not(is_in_reach))};
+                       slice_of(slice, 0, std::ranges::partition_point(rows, is_in_reach) - rows.begin())};
       WindowResult& all = part.result = co_await offload(context_.runtime, Priority::kScan,
                                                          [both = std::move(both)] { return united(both); });
       const size_t bytes = all.rows.memory_bytes() + all.keys.memory_bytes();
@@ -677,7 +683,7 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(std::vecto
   leave_out(pulled.missing);
   if (!pulled.is_consistent && pin && pin->has_begun()) throw changed_during_read();
   if (!pulled.is_consistent) throw loss_during_read(*view_);
-  if (pulled.cutoff > part.begin)
+  if (view_->def->whole_from(pulled.cutoff) > part.begin)
     throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
   std::vector<PackedPane> panes;
   pulled_stamp_ = pulled.sets[0].changes.stamp;

@@ -20,9 +20,9 @@ WindowResult SavedWindow::result() const {
           .missing_feeds = head.missing_feeds};
 }
 
-bool SavedWindow::forget_erased_values(const partition::ClockState& marks) {
+bool SavedWindow::forget_erased_values(const partition::ClockState& marks, Duration reach) {
   const auto overlaps = [&](const partition::Change& change) {
-    return change.times.overlaps({head.window_start, record.window_end});
+    return change.times.overlaps({head.window_start - reach, record.window_end});
   };
   if (!head.error || std::ranges::none_of(marks.restatements.erased_windows.after(0), overlaps)) return false;
   const Error former = std::exchange(*head.error, without_values(*head.error));

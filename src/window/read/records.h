@@ -62,7 +62,7 @@ struct SavedWindow {
   // Without rows.
   WindowResult result() const;
   // Those that its error may quote. False if that changes nothing.
-  bool forget_erased_values(const partition::ClockState& marks);
+  bool forget_erased_values(const partition::ClockState& marks, Duration reach);
 
   HeadRecord record;
   Head head;

@@ -132,10 +132,10 @@ class Aggregation {
 
 // Adds all their pages, and catches up.
 template <class Sink>
-Task<bool> add_paged(const Context& context, SharedView source, std::vector<SharedWindowVersion> windows,
-                     Sink& sink) {
+Task<bool> add_paged(const Context& context, const WindowReader& reader,
+                     std::vector<SharedWindowVersion> windows, Sink& sink) {
   co_await for_each_index(context.runtime, windows.size(), kPagedWindowsAtOnce, [&](size_t i) -> Task<> {
-    for (PageReader pages(context, source, windows[i]); pages.has_more() && co_await sink.catch_up();)
+    for (LastingPages pages = reader.pages_of(windows[i]); pages.has_more() && co_await sink.catch_up();)
       sink.add(co_await pages.next());
   });
   co_return co_await sink.catch_up();
@@ -293,7 +293,7 @@ Task<bool> SourceRows::read(TimeRange part, ReadDemands demands, Sink& sink) {
     }
     sink.add(std::move(result));
     if (window_version->is_paged()) paged.push_back(window_version);
-    if (!reader.has_window_version() && !co_await add_paged(context_, source, std::exchange(paged, {}), sink))
+    if (!reader.has_window_version() && !co_await add_paged(context_, reader, std::exchange(paged, {}), sink))
       co_return false;
   }
   if (!warning_) warning_ = reader.warning();

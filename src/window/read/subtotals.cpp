@@ -71,7 +71,8 @@ Task<> Subtotals::add_closed(partition::ClockState marks) {
     needs_records_ = is_grouped_by_hash_key(*context_.catalog.state(), *view_->def);
     set_ = unshared(view_);
   }
-  const Timestamp cutoff = needs_records_ ? marks.cutoff : input_cutoff(context_, *view_, marks);
+  const Timestamp cutoff =
+      needs_records_ ? view_->def->whole_from(marks.cutoff) : input_cutoff(context_, *view_, marks);
   for (Timestamp begin = window.begin; begin < closed;) {
     const Timestamp end =
         std::min(source->windows.first_starting_from(begin + spec.size / kStretchesPerWindow).begin,
@@ -105,8 +106,8 @@ Task<> Subtotals::add(TimeRange range, const partition::ClockState& marks) {
 bool Subtotals::is_outdated(const Subtotal& subtotal, const partition::ClockState& marks) const {
   const ChangedWindows changed =
       changed_windows(*context_.catalog.state(), *view_, marks, {subtotal.restated}, Copy::kSent);
-  return (needs_records_ && subtotal.range.begin < marks.cutoff) || changed.reopened_after ||
-         changed.overlaps(subtotal.range);
+  return (needs_records_ && subtotal.range.begin < view_->def->whole_from(marks.cutoff)) ||
+         changed.reopened_after || changed.overlaps(subtotal.range);
 }
 
 size_t Subtotals::memory_bytes() const {

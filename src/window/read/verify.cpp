@@ -44,18 +44,17 @@ bool agree(const View& view, WindowResult a, WindowResult b) {
 Task<std::optional<WindowResult>> next_published(const Context& context, SharedView view,
                                                  WindowReader& reader) {
   if (view->ranking) co_return co_await reader.next_whole();
-  const SharedWindowVersion window_version = co_await reader.next_window_version();
+  const SharedWindowVersion window_version = co_await reader.next_of_any_size();
   if (!window_version) co_return std::nullopt;
   std::vector<WindowResult> parts;
-  PageReader pages(context, view, window_version);
+  LastingPages pages = reader.pages_of(window_version);
   do {
-    WindowResult part = window_version->result;
-    if (window_version->is_paged()) part = co_await pages.next();
+    WindowResult part = co_await pages.next();
     parts.push_back(co_await offload(context.runtime, Priority::kScan, [part]() mutable {
       condense(part);
       return part;
     }));
-  } while (window_version->is_paged() && pages.has_more());
+  } while (pages.has_more());
   co_return co_await offload(context.runtime, Priority::kScan,
                              [parts = std::move(parts)] { return united(parts); });
 }
@@ -126,7 +125,8 @@ Timestamp comparable_from(const Context& context, const View& view, const partit
   std::erase_if(rollups, [&](const auto& def) { return marks.rollups.of_view(def->plan_id()) == nullptr; });
   const auto by_key =
       std::ranges::count_if(rollups, [&](const auto& def) { return is_grouped_by_hash_key(*state, *def); });
-  return by_key > 0 && by_key < std::ssize(rollups) ? marks.cutoff : input_cutoff(context, view, marks);
+  return by_key > 0 && by_key < std::ssize(rollups) ? view.def->whole_from(marks.cutoff)
+                                                    : input_cutoff(context, view, marks);
 }
 
 // Takes each window that it has compared off the end of `ends`. Throws kClockMoved if it must be called

@@ -5,7 +5,7 @@
 // record twice, or not at all. Pieces must also join the same rows, even if no record can change its shard.
 #pragma once
 
-#include <cstdint>
+#include "base/codec.h"
 
 namespace millrace::window {
 
@@ -14,15 +14,19 @@ namespace millrace::window {
 struct AsOf {
   bool agrees_with(const AsOf& other) const {
     return !is_torn && !other.is_torn && open_series == other.open_series &&
+           is_by_value == other.is_by_value &&
            (counts == other.counts || (last_move <= other.restated && other.last_move <= restated));
   }
   bool operator==(const AsOf&) const = default;
 
-  uint64_t counts = 0;       // A digest of each partition's count of changes.
-  uint32_t restated = 0;     // They have every change through this restatement,
-  uint32_t last_move = 0;    // and no move of any after this one.
-  uint64_t open_series = 0;  // A digest of the open panes' corrections. See OpenVersion.
-  bool is_torn = false;      // They may have half of a move, or several states of a dimension.
+  uint64_t counts = 0;     // A digest of each partition's count of changes.
+  uint32_t restated = 0;   // They have every change through this restatement,
+  uint32_t last_move = 0;  // and no move of any after this one.
+  uint64_t open_series =
+      0;  // A digest of the open panes' corrections, or by value of their cuts. See OpenStatus.
+  bool is_torn = false;  // They may have half of a move, or several states of a dimension.
+  Since<8> since_8;
+  bool is_by_value = false;  // The piece has a share of each group's distinct values. See value_shares.h.
 };
 
 }  // namespace millrace::window

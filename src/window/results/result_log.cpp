@@ -127,8 +127,9 @@ void ResultLog::drop_finals_through(Timestamp end) {
   while (!finals_.empty() && end_of(finals_.front().window_version) <= end) drop_oldest_final();
 }
 
-void ResultLog::trim(Instant added_by, size_t bytes_max) {
-  while (finals_.size() > 1 && finals_.front().added <= added_by && final_bytes_ > bytes_max)
+void ResultLog::trim(Instant added_by, size_t bytes_max, Timestamp kept_after) {
+  while (finals_.size() > 1 && finals_.front().added <= added_by && final_bytes_ > bytes_max &&
+         end_of(finals_.front().window_version) <= kept_after)
     drop_oldest_final();
   while (!changes_.empty() && changes_.front().added <= added_by && changes_bytes_ > bytes_max)
     narrow_cover({take_oldest_changes()->last});
@@ -175,6 +176,11 @@ ResultDelta ResultLog::finals_for(const Seen& seen, size_t bytes_max) const {
   add_changes_for(seen, news, bytes_max);
   news.revised_from = revised_from_;
   news.is_suspended = is_suspended_;
+  news.spread = seen.spread;
+  if (seen.is_full && seen.last_loss == last_loss_) {
+    news.from = news.through = std::min(through_, seen.through);
+    return news;
+  }
   size_t bytes = 0;
   for (SharedWindowVersion next = final_after(news.from); next; next = final_after(end_of(next))) {
     if (bytes > bytes_max) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "window/definition/shard.h"
 #include "window/definition/view.h"
 #include "window/results/row_changes.h"
 
@@ -25,6 +26,11 @@ struct Seen {
   bool wants_changes = false;
   Stamp changes = 0;  // The last that it got.
   bool is_suspended = false;
+  Since<8> since_8;
+  Spread spread;  // Of which the copy is a part.
+  // Some subscriber has yet to be sent the finals after this, though the copy may have them.
+  Timestamp delivered = kEndOfTime;
+  bool is_full = false;  // It takes no more finals until it has passed some on.
 };
 
 // Which restatements and windows a log's row changes tell all about. The others must be read again.
@@ -56,6 +62,8 @@ struct ResultDelta {
   Stamp changes_stamp = 0;
   Cover cover;
   bool is_suspended = false;
+  Since<8> since_8;
+  Spread spread;  // If that is not the copy's, the rest means nothing.
 };
 
 // Should the watermark be far behind, only this many of the newest provisional windows are revised.
@@ -88,6 +96,7 @@ class ResultLog {
   // Null if there is none.
   SharedWindowVersion final_after(Timestamp end) const;
   const std::map<Timestamp, SharedWindowVersion>& provisional() const { return provisional_; }
+  size_t final_bytes() const { return final_bytes_; }
   size_t memory_bytes() const { return final_bytes_ + provisional_bytes_ + changes_bytes_; }
 
   // Whoever has windows as of restatement `r` brings them to restated() in two steps. First it applies all
@@ -116,8 +125,8 @@ class ResultLog {
   void drop_provisional();
   void drop_finals_through(Timestamp end);
   // Drops finals and changes that were added by `added_by`, oldest first, while either take more than
-  // `bytes_max`. The newest final stays.
-  void trim(Instant added_by, size_t bytes_max = 0);
+  // `bytes_max`. The newest final stays, and so do those that end after `kept_after`.
+  void trim(Instant added_by, size_t bytes_max = 0, Timestamp kept_after = kEndOfTime);
 
   // Whether a copy has had news from another log.
   bool is_foreign(const Seen& seen) const {

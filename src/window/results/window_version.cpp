@@ -2,6 +2,7 @@
 
 #include "column/builder.h"
 #include "column/kernels.h"
+#include "window/results/value_shares.h"
 
 namespace millrace::window {
 namespace {
@@ -19,6 +20,16 @@ Batch concatenated(std::span<const WindowResult> shards, Batch WindowResult::* p
   return all.view();
 }
 
+bool is_by_value(std::span<const Piece> pieces) {
+  return std::ranges::any_of(pieces, &AsOf::is_by_value, &Piece::as_of);
+}
+
+void put_in_order(WindowResult& result) {
+  const Rows order = order_of(result.keys);
+  result.rows = result.rows.take(order);
+  result.keys = result.keys.take(order);
+}
+
 }  // namespace
 
 void WindowVersion::encode(Buffer& out) const {
@@ -33,6 +44,7 @@ WindowVersion WindowVersion::decode(Reader& in) {
 }
 
 bool WindowVersion::is_consistent() const {
+  if (is_by_value(pieces) && std::ranges::any_of(pieces, &Bytes::empty, &Piece::result)) return false;
   std::vector<AsOf> distinct;
   for (const Piece& piece : pieces) {
     if (piece.result.empty() || std::ranges::count(distinct, piece.as_of) > 0) continue;
@@ -46,6 +58,7 @@ size_t WindowVersion::memory_bytes() const {
   if (known_bytes > 0) return known_bytes;
   known_bytes = kOverheadBytes + saved_bytes + result.rows.memory_bytes() + result.keys.memory_bytes();
   for (const Piece& piece : pieces) known_bytes += piece.result.size();
+  for (const Bytes& page : pages) known_bytes += page.size();
   return known_bytes;
 }
 
@@ -65,13 +78,20 @@ WindowResult slice_of(const WindowResult& result, size_t begin, size_t end) {
   return slice;
 }
 
-SharedWindowVersion encoded(WindowResult result, Basis basis, size_t piece_bytes_max, AsOf as_of) {
-  const size_t pages = (result.rows.rows + Piece::kPageRows - 1) / Piece::kPageRows;
-  if (pages < 2 || result.rows.memory_bytes() + result.keys.memory_bytes() <= piece_bytes_max)
+SharedWindowVersion encoded(WindowResult result, Basis basis, Paging paging, AsOf as_of) {
+  const size_t pages = (result.rows.rows + paging.rows - 1) / paging.rows;
+  if (pages < 2 || as_of.is_by_value ||
+      result.rows.memory_bytes() + result.keys.memory_bytes() <= paging.piece_bytes_max)
     return std::make_shared<WindowVersion>(WindowResult{result.window}, basis,
                                            std::vector{Piece{.result = to_bytes(result), .as_of = as_of}});
-  const Piece piece{to_bytes(slice_of(result, 0, 0)), static_cast<uint32_t>(pages), basis, {}, as_of};
-  return std::make_shared<WindowVersion>(std::move(result), basis, std::vector{piece});
+  // A reader may get some pages from this merger's successor, which numbers its groups otherwise.
+  if (!is_closed(result.status)) put_in_order(result);
+  const WindowResult label = slice_of(result, 0, 0);
+  WindowVersion paged{label, basis, {{to_bytes(label), static_cast<uint32_t>(pages), basis, {}, as_of}}};
+  // Now, since a page that waited for a worker would wait behind every other set's finals.
+  for (size_t page = 0; page < pages; ++page)
+    paged.pages.push_back(to_bytes(slice_of(result, page * paging.rows, (page + 1) * paging.rows)));
+  return std::make_shared<WindowVersion>(std::move(paged));
 }
 
 SharedWindowVersion as_restated(WindowVersion final) {
@@ -97,12 +117,20 @@ SharedWindowVersion joined(std::span<const SharedWindowVersion> shards) {
   return std::make_shared<WindowVersion>(std::move(all));
 }
 
+SharedWindowVersion placed(SharedWindowVersion window_version, Spread spread) {
+  if (spread == Spread() || !window_version->is_paged()) return window_version;
+  const auto copy = std::make_shared<WindowVersion>(*window_version);
+  for (Piece& piece : copy->pieces) piece.spread = spread;
+  return copy;
+}
+
 SharedWindowVersion decoded(const View& view, const WindowVersion& window_version) {
   std::vector<WindowResult> shards;
   for (const Piece& piece : window_version.pieces) {
     if (!piece.result.empty()) shards.push_back(from_bytes<WindowResult>(piece.result));
   }
-  WindowResult result = united(std::move(shards));
+  WindowResult result =
+      is_by_value(window_version.pieces) ? added_up(view, std::move(shards)) : united(std::move(shards));
   const auto all =
       !window_version.is_paged() || result.error
           ? std::make_shared<WindowVersion>(view.finished(std::move(result)), window_version.basis)
@@ -131,10 +159,7 @@ WindowResult united(std::vector<WindowResult> shards) {
   const WindowResult rows = concatenated(shards);
   all.rows = rows.rows;
   all.keys = rows.keys;
-  if (!is_closed(all.status)) return all;
-  const Rows order = order_of(all.keys);
-  all.rows = all.rows.take(order);
-  all.keys = all.keys.take(order);
+  if (is_closed(all.status)) put_in_order(all);
   return all;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "window/definition/shard.h"
 #include "window/definition/spool.h"
 #include "window/definition/view.h"
 #include "window/results/as_of.h"
@@ -22,13 +23,13 @@ struct Basis {
 
 // One shard's rows of a window. Its merger encodes them once, and only a subscriber's node decodes them.
 struct Piece {
-  static constexpr size_t kPageRows = 2 * Event::kRowsMax;
-
   Bytes result;        // A WindowResult.
   uint32_t pages = 0;  // Unless zero, that has no rows: there are so many that they are fetched in pages.
   Basis basis;         // Tells which window version those are of.
   Since<7> since_7;
   AsOf as_of;
+  Since<8> since_8;
+  Spread spread;  // If it has pages: the shards of all the window's pieces.
 };
 
 struct SavedPages;
@@ -43,10 +44,11 @@ struct WindowVersion {
   bool is_consistent() const;
   size_t memory_bytes() const;  // Only on the event loop.
 
-  // Has rows once it is decoded, unless it is paged. On a merger, has them only if it is paged.
+  // Has rows once it is decoded, unless it is paged.
   WindowResult result;
   Basis basis;
   std::vector<Piece> pieces;                // By shard.
+  std::vector<Bytes> pages;                 // On a merger, those of its piece. Each is a WindowResult.
   std::shared_ptr<const SavedPages> saved;  // In their stead. It is not encoded.
   SharedSpool spool;       // If it was computed on this node: the pages of one piece after the other.
   size_t saved_bytes = 0;  // That `saved` holds.
@@ -57,11 +59,19 @@ struct WindowVersion {
 
 using SharedWindowVersion = std::shared_ptr<const WindowVersion>;
 
+// When a piece is divided into pages. All of a shard's mergers must have the same `rows`.
+struct Paging {
+  size_t piece_bytes_max = SIZE_MAX;
+  size_t rows = 1;
+};
+
 // A merger's window version of its own rows. Not for the event loop.
-SharedWindowVersion encoded(WindowResult result, Basis basis, size_t piece_bytes_max, AsOf as_of = {});
+SharedWindowVersion encoded(WindowResult result, Basis basis, Paging paging = {}, AsOf as_of = {});
 SharedWindowVersion as_restated(WindowVersion final);
 // One window version with the pieces of each shard's.
 SharedWindowVersion joined(std::span<const SharedWindowVersion> shards);
+// The same, saying which shards have its pages.
+SharedWindowVersion placed(SharedWindowVersion window_version, Spread spread);
 // Not for the event loop.
 SharedWindowVersion decoded(const View& view, const WindowVersion& window_version);
 

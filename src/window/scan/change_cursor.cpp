@@ -11,6 +11,7 @@ namespace {
 
 // An entry has only a few late rows, and every pane set pays for each batch.
 constexpr size_t kBatchRows = 4096;
+constexpr uint32_t kNoKey = expr::GroupTable::kNoGroup;
 
 Rows rows_within(TimeRange time, const Column& event_times) {
   const std::span<const int64_t> times = event_times.as<int64_t>();
@@ -35,6 +36,13 @@ class ChangeCursor final : public lsm::Cursor {
   std::optional<Batch> next() override {
     if (next_ == rows_->entries.size()) return {};
     BatchBuilder found(types_);
+    // Neighbours mostly join the same state, and are then looked up together.
+    std::optional<BatchBuilder> run;
+    partition::Dimensions dimensions;
+    const auto end_run = [&] {
+      if (run) found.append(widener_.widen(run->view(), dimensions));
+      run.reset();
+    };
     for (size_t decoded = 0; next_ < rows_->entries.size() && decoded < kBatchRows; ++next_) {
       const partition::LoggedChanges& entry = rows_->entries[next_];
       if (!entry.extent.overlaps(time_)) continue;
@@ -42,8 +50,12 @@ class ChangeCursor final : public lsm::Cursor {
       decoded += all.rows;
       const Rows wanted = rows_within(intersection(time_, entry.extent), all.columns[event_time_]);
       if (wanted.empty()) continue;
-      found.append(widener_.widen(lsm::project(all, widener_.columns()).take(wanted), entry.dimensions));
+      if (entry.dimensions != dimensions) end_run();
+      dimensions = entry.dimensions;
+      const Batch used = lsm::project(all, widener_.columns());
+      (run ? *run : run.emplace(types_of(used))).append(used, wanted);
     }
+    end_run();
     return found.view();
   }
 
@@ -89,6 +101,7 @@ size_t count_shares(const LoggedRows& added, const LoggedRows& removed, size_t n
 
 // The rows that some entries add, or remove.
 struct Side {
+  // Only the keys of removed rows are numbered, so that side comes first.
   Side(const LoggedRows& logged, bool removes, const Share& share, expr::GroupTable& known)
       : rows(logged.types) {
     for (const partition::LoggedChanges& entry : logged.entries) {
@@ -101,17 +114,21 @@ struct Side {
       runs.back().end = rows.size();
       runs.back().extent = lsm::hull(runs.back().extent, entry.extent);
     }
-    if (rows.size() > 0) known.assign(lsm::project(rows.view(), share.key), keys);
+    if (rows.size() == 0) return;
+    const Batch own = lsm::project(rows.view(), share.key);
+    keys.assign(own.rows, kNoKey);
+    if (removes) known.assign(own, keys);
+    if (!removes && known.size() > 0) known.find(own, keys);
   }
 
-  // Those whose moment is that of their key.
+  // Those whose moment is that of their key, or whose key has lost no row.
   std::vector<partition::LoggedChanges> at(std::span<const uint64_t> moment_of_key) const {
     std::vector<partition::LoggedChanges> entries;
     const Batch all = rows.view();
     for (uint32_t row = 0; const Run& run : runs) {
       Rows kept;
       for (; row < run.end; ++row) {
-        if (moments[row] == moment_of_key[keys[row]]) kept.push_back(row);
+        if (keys[row] == kNoKey || moments[row] == moment_of_key[keys[row]]) kept.push_back(row);
       }
       if (!kept.empty())
         entries.push_back(
@@ -149,14 +166,16 @@ void cancel_out(LoggedRows& added, LoggedRows& removed, const partition::TableDe
   for (Share share{key, table.event_time, count_shares(added, removed, node_bytes)};
        share.number < share.count; ++share.number) {
     expr::GroupTable known(types_of(lsm::project(BatchBuilder(added.types).view(), key)));
-    const Side came(added, false, share, known);
     const Side went(removed, true, share, known);
+    const Side came(added, false, share, known);
     std::vector<uint64_t> first(known.size(), UINT64_MAX);
     std::vector<uint64_t> last(known.size());
     for (const Side* side : {&came, &went}) {
       for (size_t row = 0; const uint32_t one : side->keys) {
-        first[one] = std::min(first[one], side->moments[row]);
-        last[one] = std::max(last[one], side->moments[row++]);
+        const uint64_t moment = side->moments[row++];
+        if (one == kNoKey) continue;
+        first[one] = std::min(first[one], moment);
+        last[one] = std::max(last[one], moment);
       }
     }
     std::ranges::move(came.at(last), std::back_inserter(net_added));

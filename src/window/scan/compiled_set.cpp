@@ -61,6 +61,7 @@ CompiledPaneSet::CompiledPaneSet(PaneSetDef def_in, Shard only_in)
       filter(expr::predicates_of(def.filter)),
       keys(def.keys.begin(), def.keys.end()),
       branches(branches_of(def.states)) {
+  for (const auto& [input, attribute] : attributes) reach = std::max(reach, reach_of(*attribute));
   for (const Dimension& dimension : def.classes.dimensions) operands.emplace_back(dimension.operand);
   if (!operands.empty()) screen = expr::predicates_of(classifier.emplace(def.classes).screen());
 

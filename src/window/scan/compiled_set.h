@@ -48,6 +48,7 @@ class CompiledPaneSet {
   NumberedAttributes attributes;
   const PaneSetDef def;  // It, and all below, are over a scan's inputs.
   const Shard only;      // The groups of any other are left out.
+  Duration reach{};      // As in PaneSet.
   std::vector<uint32_t> columns;
   std::vector<expr::Predicate> filter;
   std::vector<expr::Formula> operands;  // Of the classes' dimensions.

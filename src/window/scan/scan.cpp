@@ -2,6 +2,7 @@
 
 #include "base/exertion.h"
 #include "window/definition/storage_bounds.h"
+#include "window/scan/pair_columns.h"
 
 namespace millrace::window {
 namespace {
@@ -31,6 +32,7 @@ Widener widener_for(std::span<const Member> members, TimeRange time, uint32_t ev
   }
   if (members.size() > 1 || members[0].filler->cuts()(time.begin).end < time.end)
     inputs.insert(input_of_column(event_time));
+  use_previous_columns(attributes);
   return {{inputs.begin(), inputs.end()}, attributes, is_limited};
 }
 

@@ -51,7 +51,9 @@ class Scan {
   uint64_t records_read() const { return records_read_; }
   uint64_t summaries_read() const { return summaries_ ? summaries_->rows_read() : 0; }
   // Apart from the fillers'.
-  size_t memory_bytes() const { return waiting_bytes_ + schedule_.memory_bytes(); }
+  size_t memory_bytes() const { return cursor_bytes_ + waiting_bytes_ + schedule_.memory_bytes(); }
+  // For a cursor that holds much, to say so while it is read.
+  size_t& cursor_bytes() { return cursor_bytes_; }
 
  private:
   // One of `cursors_` whose summaries have yet to be read.
@@ -71,6 +73,7 @@ class Scan {
   Widener widener_;
   lsm::ScanSpec spec_;
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;
+  size_t cursor_bytes_ = 0;
   uint64_t records_read_ = 0;
 
   bool is_limited_;

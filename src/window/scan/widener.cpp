@@ -150,7 +150,7 @@ void Widener::look_up(const Step& step, const partition::Dimensions& dimensions,
 }
 
 Batch Widener::widen(Batch records, const partition::Dimensions& dimensions) {
-  if (steps_.empty()) return records;
+  if (steps_.empty() && std::ranges::is_sorted(input_places_)) return records;
   records.columns.resize(columns_.size() + added_types_.size());
   for (const Step& step : steps_) look_up(step, dimensions, records);
   return lsm::project(records, input_places_);
@@ -158,7 +158,7 @@ Batch Widener::widen(Batch records, const partition::Dimensions& dimensions) {
 
 std::unique_ptr<lsm::Cursor> Widener::widen(std::unique_ptr<lsm::Cursor> records,
                                             partition::Dimensions dimensions) {
-  if (steps_.empty()) return records;
+  if (steps_.empty() && std::ranges::is_sorted(input_places_)) return records;
   return std::make_unique<WideningCursor>(*this, std::move(records), std::move(dimensions));
 }
 

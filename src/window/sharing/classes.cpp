@@ -24,7 +24,8 @@ bool is_searchable(const Expr& constant) {
   if (constant.is_null()) return false;
   const Layout layout = constant.type.layout();
   if (layout == Layout::kDouble) return !std::isnan(constant.as<double>());
-  return layout == Layout::kInt32 || layout == Layout::kInt64 || constant.type.id == TypeId::kText;
+  return layout == Layout::kInt32 || layout == Layout::kInt64 || constant.type == expr::kText ||
+         constant.type == expr::kBytes;
 }
 
 Test as_test(const Expr& term) {

@@ -47,6 +47,10 @@ std::vector<std::string> explain_sharing(const SharedView& view, std::span<const
   const auto as_column = [&](const expr::Expr& node) -> std::optional<expr::Expr> {
     if (!is_attribute(node)) return {};
     const auto [join, column, type] = Attribute::of(node);
+    if (is_of_previous(node) && column < names.size()) {
+      names.push_back("previous." + names[column]);
+      return expr::column(names.size() - 1, type);
+    }
     const partition::TablePtr dimension = catalog::find(state.tables, join.dimension);
     // The session's transaction may have made it.
     if (!dimension || column >= dimension->schema.size()) return {};
@@ -58,6 +62,7 @@ std::vector<std::string> explain_sharing(const SharedView& view, std::span<const
   const auto sql = [&](const auto& expr) { return expr::to_sql(expr, names); };
 
   std::vector<std::string> lines = {describe_sharers(view, family, set)};
+  if (set.reach > 0us) lines.push_back(fmt::format("  Previous record: within {} s", set.reach / 1.0s));
   if (!def.filter.empty()) lines.push_back("  Filter: " + sql(expr::conjunction(def.filter)));
   if (!def.keys.empty()) lines.push_back("  Group key: " + listed(def.keys, sql));
   if (!def.classes.dimensions.empty()) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
+#include "base/finalized.h"
 #include "consensus/group.h"
 
 namespace millrace::window {
@@ -28,8 +29,9 @@ void drop_largest_definitions(std::map<PaneSetId, Layout::Set>& sets, uint64_t v
 }  // namespace
 
 Layout Layout::parse(const Bytes& bytes) {
-  if (!bytes.view().starts_with(to_bytes(Layout().format).view())) return {};
-  auto layout = from_bytes<Layout>(bytes);
+  Reader in = bytes.view().starts_with(kLayoutMark) ? stored_reader(bytes) : Reader(bytes);
+  if (in.remaining() < sizeof(kPaneFormat) || Reader(in).get<uint32_t>() != kPaneFormat) return {};
+  auto layout = decode<Layout>(in);
   const auto has_own_rules = [](const Set& set) {
     return set.def.empty() ||
            std::ranges::all_of(from_bytes<PaneSetDef>(set.def).zone_digests, format::has_zone_digest);
@@ -37,6 +39,14 @@ Layout Layout::parse(const Bytes& bytes) {
   const bool is_own = std::exchange(layout.zone_rules, format::zone_rules_id()) == format::zone_rules_id() ||
                       std::ranges::all_of(std::views::values(layout.sets), has_own_rules);
   return is_own ? std::move(layout) : Layout();
+}
+
+Bytes Layout::encoded() const {
+  if (is_finalized()) return to_stored(*this);
+  Buffer out;  // 0.5.1 expects no mark.
+  out.set_layout(kUnmarkedLayout);
+  encode(out, *this);
+  return out.share();
 }
 
 Layout Layout::changes_after(uint64_t known_version) const {

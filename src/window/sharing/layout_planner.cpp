@@ -13,9 +13,10 @@ constexpr size_t kNewestSetsReopened = 8;
 // Every replica binds all the views of a set that is replaced, so one with more is left as it is.
 constexpr size_t kReopenedViewsMax = 1024;
 
-SharedPaneSet ready_for_removals(const PaneSet& set) {
+SharedPaneSet ready_for_removals(const PaneSet& set, const View& view) {
   PaneSetDef def = set.def;
   for (const expr::State& state : set.def.states) {
+    if (view.def->is_of_rows()) break;  // A group of one record has no next best value.
     if (std::optional<expr::State> more = expr::runners_up_of(state)) def.states.push_back(std::move(*more));
   }
   // The count of records tells when a group has lost its last.
@@ -27,7 +28,9 @@ SharedPaneSet ready_for_removals(const PaneSet& set) {
 
 std::map<PaneSetId, Layout::Set> LayoutPlanner::revise(const Changes& changes) {
   expects_removals_ = changes.expects_removals;
+  first_width_ = changes.first_width;
   inherit(changes.views);
+  if (!changes.widenings.empty()) widen(changes.widenings);
   std::map<FamilyId, Sharers> added;
   for (const auto& [id, view] : changes.views) {
     if (!view) {
@@ -50,6 +53,7 @@ std::map<PaneSetId, Layout::Set> LayoutPlanner::revise(const Changes& changes) {
     Layout::Set& set = sets[id];
     if (!groups_.contains(id)) continue;
     set.def = groups_.at(id).set->encoded;
+    set.site = groups_.at(id).site;
     std::ranges::copy(std::views::keys(groups_.at(id).views), std::back_inserter(set.views));
   }
   return sets;
@@ -63,11 +67,22 @@ void LayoutPlanner::inherit(const std::map<ViewId, SharedView>& views) {
       const auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(old.def));
       for (const ViewId view : old.views) {
         if (views.contains(view) && views.at(view) && dimensions_of(*views.at(view)) == set->dimensions)
-          move(views.at(view), set);
+          move(views.at(view), set, old.site);
       }
     } catch (const Error& error) {
       spdlog::warn("a pane set is planned again, since it cannot run here: {}", error.message());
     }
+  }
+}
+
+void LayoutPlanner::widen(const Widenings& widenings) {
+  for (auto& [id, group] : groups_) {
+    Site& site = group.site;
+    const auto found = widenings.find(site.id);
+    if (found == widenings.end() || found->second.from != site) continue;
+    const auto& [from, width, is_by_value] = found->second;
+    site = {site.id, width, site.former_widths | (width > site.width ? site.width : 0), is_by_value};
+    changed_.insert(id);
   }
 }
 
@@ -108,17 +123,35 @@ Sharers LayoutPlanner::neighbours_of(const Family& family, const Sharers& views)
   return neighbours;
 }
 
-void LayoutPlanner::move_together(const Sharers& views) {
+// At the site that most of them have. Those of other sites stay where they are.
+void LayoutPlanner::move_together(Sharers views) {
+  const auto site_of = [this](const SharedView& view) -> std::optional<Site> {
+    const auto set = set_of_.find(view->id());
+    return set == set_of_.end() ? std::nullopt : std::optional(groups_.at(set->second).site);
+  };
+  std::optional<Site> site;
+  std::map<uint64_t, size_t> counts;
+  for (size_t most = 0; const SharedView& view : views) {
+    const std::optional<Site> own = site_of(view);
+    if (!own || ++counts[own->id] <= most) continue;
+    most = counts[own->id];
+    site = own;
+  }
+  std::erase_if(views, [&](const SharedView& view) { return site_of(view) && site_of(view) != site; });
+  // With a reach, even a new record replaces its successor's row.
+  const bool has_removals = expects_removals_ || views[0]->def->reach > 0us;
   const SharedPaneSet set =
       with_joins_for(std::ranges::min(views, {}, &View::id)->id(),
-                     expects_removals_ ? ready_for_removals(*set_for(views)) : set_for(views));
-  for (const SharedView& view : views) move(view, set);
+                     has_removals ? ready_for_removals(*set_for(views), *views[0]) : set_for(views));
+  if (!site) site = first_width_ == 0 ? Site() : Site{std::to_underlying(set->id), first_width_};
+  for (const SharedView& view : views) move(view, set, *site);
 }
 
-void LayoutPlanner::move(const SharedView& view, const SharedPaneSet& set) {
+// `site` is for a set that is new.
+void LayoutPlanner::move(const SharedView& view, const SharedPaneSet& set, Site site) {
   remove(view->id());
   Family& family = families_[view->family];
-  const auto [group, is_new] = groups_.try_emplace(set->id, set);
+  const auto [group, is_new] = groups_.try_emplace(set->id, set, site);
   if (is_new) {
     std::erase(family.sets, set->id);
     family.sets.push_back(set->id);

@@ -1,7 +1,7 @@
 // Revises a layout as views come and go, at a cost that does not grow with their number.
 //
 // A pane set never changes. A new view that none can serve is planned together with the views of a few sets
-// of its family. It gets a new set, to which those move that it serves too.
+// of its family. It gets a new set, to which those move that it serves too, if they have one site.
 #pragma once
 
 #include "window/sharing/layout.h"
@@ -15,6 +15,8 @@ class LayoutPlanner {
   struct Changes {
     std::map<ViewId, SharedView> views;  // Null for one that has gone.
     bool expects_removals = false;       // New sets then keep runners-up beside their extremes.
+    uint32_t first_width = 0;            // Of new sites.
+    Widenings widenings;
   };
 
   // It knows no view yet. Those of the first revise() keep the sets that `layout` gives them.
@@ -26,6 +28,7 @@ class LayoutPlanner {
  private:
   struct Group {
     SharedPaneSet set;
+    Site site;
     std::map<ViewId, SharedView> views;
   };
 
@@ -38,8 +41,9 @@ class LayoutPlanner {
   void inherit(const std::map<ViewId, SharedView>& views);
   void place(FamilyId id, const Sharers& views);
   Sharers neighbours_of(const Family& family, const Sharers& views) const;
-  void move_together(const Sharers& views);
-  void move(const SharedView& view, const SharedPaneSet& set);
+  void widen(const Widenings& widenings);
+  void move_together(Sharers views);
+  void move(const SharedView& view, const SharedPaneSet& set, Site site = {});
   void remove(ViewId view);
 
   std::map<PaneSetId, Layout::Set> inherited_;
@@ -48,6 +52,7 @@ class LayoutPlanner {
   std::map<FamilyId, Family> families_;
   std::set<PaneSetId> changed_;
   bool expects_removals_ = false;
+  uint32_t first_width_ = 0;
 };
 
 }  // namespace millrace::window

@@ -27,7 +27,7 @@ bool has(const std::vector<T>& all, const T& element) {
 
 void add_dimensions(const expr::Expr& input, std::set<partition::TableId>& dimensions) {
   expr::for_each_node(input, [&](const expr::Expr& node) {
-    if (is_attribute(node)) dimensions.insert(Attribute::of(node).join.dimension);
+    if (is_of_dimension(node)) dimensions.insert(Attribute::of(node).join.dimension);
   });
 }
 
@@ -59,7 +59,12 @@ PaneSet::PaneSet(PaneSetDef def_in)
     sample.grow(kCells);
     cell_bytes += sample.memory_bytes() / kCells;
   }
-  def.for_each_input([this](const expr::Expr& input) { add_dimensions(input, dimensions); });
+  def.for_each_input([this](const expr::Expr& input) {
+    add_dimensions(input, dimensions);
+    reach = std::max(reach, reach_of(input));
+  });
+  joined = dimensions;
+  if (reach > 0us) joined.insert(def.table);
 }
 
 SharedPaneSet with_joins_for(ViewId view, SharedPaneSet set) {
@@ -118,7 +123,8 @@ bool PaneSet::can_be_thinned() const {
 }
 
 bool PaneSet::can_regroup(const partition::TableDef& table) const {
-  return std::ranges::any_of(def.keys, [&](const expr::Expr& key) { return can_change(key, table); });
+  return reach > 0us ||
+         std::ranges::any_of(def.keys, [&](const expr::Expr& key) { return can_change(key, table); });
 }
 
 std::string PaneSet::name() const { return fmt::format("{:08x}", std::to_underlying(id) >> 32); }
@@ -131,8 +137,8 @@ bool rolls_up(const PaneSet& set, const Binding& binding) {
 SharedBinding bind(SharedView view, const PaneSet& set) {
   const PaneSetDef& def = set.def;
   Binding binding;
-  if (!std::ranges::includes(def.zone_digests, view->zone_digests) || !has(def.windows, view->plan.window) ||
-      !locate(view->plan.keys, def.keys, binding.keys) ||
+  if (set.reach > view->def->reach || !std::ranges::includes(def.zone_digests, view->zone_digests) ||
+      !has(def.windows, view->plan.window) || !locate(view->plan.keys, def.keys, binding.keys) ||
       !locate(view->plan.states, def.states, binding.states) ||
       !std::ranges::all_of(def.filter, [&](const expr::Expr& term) { return has(view->terms, term); })) {
     return nullptr;

@@ -48,9 +48,13 @@ struct PaneSet {
   // The start of the earliest window that ends after `time`, or `time` if that is earlier.
   Timestamp needed_from(Timestamp time) const;
 
+  // Its panes that start earlier depend on records before `cutoff`.
+  Timestamp whole_from(Timestamp cutoff) const { return partition::whole_from(cutoff, reach); }
+
   // Whether later panes can make a cell of an earlier one needless: see PaneStore::thin_before().
   bool can_be_thinned() const;
-  // Whether a change of a record, or of what it joins, can put it in another group.
+  // Whether a change of a record, or of what it joins, can put it in another group, or alter another group's
+  // record.
   bool can_regroup(const partition::TableDef& table) const;
   std::string name() const;
 
@@ -59,8 +63,11 @@ struct PaneSet {
   PaneSetId id;
   std::vector<Windows> windows;
   std::set<partition::TableId> dimensions;  // Those that it joins.
-  ViewId joined_for{};                      // See with_joins_for(). Zero if it names none.
-  size_t cell_bytes = sizeof(uint32_t);     // At least, on a merger.
+  Duration reach{};                         // As in catalog::ViewDef.
+  // Its dimensions, and its own table if it has a reach. Mergers pull the sets that agree in these together.
+  std::set<partition::TableId> joined;
+  ViewId joined_for{};                   // See with_joins_for(). Zero if it names none.
+  size_t cell_bytes = sizeof(uint32_t);  // At least, on a merger.
 };
 
 using SharedPaneSet = std::shared_ptr<const PaneSet>;
@@ -75,9 +82,15 @@ struct Binding {
   std::vector<uint32_t> keys;    // For each of the view's keys, the set's.
   std::vector<uint32_t> states;  // Likewise.
   ClassMask classes;
+  bool has_share_of_values = false;  // Its results are then as results/value_shares.h says.
 };
 
 using SharedBinding = std::shared_ptr<const Binding>;
+
+inline SharedBinding for_share_of_values(Binding binding) {
+  binding.has_share_of_values = true;
+  return std::make_shared<Binding>(std::move(binding));
+}
 
 // Whether several of the set's groups may make one of the view's.
 bool rolls_up(const PaneSet& set, const Binding& binding);

@@ -9,7 +9,32 @@ using partition::ChangedRows, partition::LoggedChanges, partition::Snapshot;
 // two logs number their entries differently.
 constexpr uint64_t kFirstSealedChange = uint64_t{1} << 61;
 
+// Adding them one by one in any other order would take quadratic time, and there may be tens of thousands.
+TimeRanges united(std::vector<TimeRange> ranges) {
+  std::ranges::sort(ranges, {}, &TimeRange::begin);
+  TimeRanges all;
+  for (const TimeRange range : ranges) all.add(range);
+  return all;
+}
+
+TimeRanges times_of(const LoggedRows& rows) {
+  std::vector<TimeRange> extents;
+  extents.reserve(rows.entries.size());
+  for (const LoggedChanges& entry : rows.entries) extents.push_back(entry.extent);
+  return united(std::move(extents));
+}
+
 }  // namespace
+
+Timestamp Standing::first_difference(const Standing& other, Timestamp from) const {
+  while (from < kEndOfTime && is_sealed == other.is_sealed) {
+    const auto own = std::ranges::upper_bound(pieces, from, {}, &Piece::end);
+    const auto theirs = std::ranges::upper_bound(other.pieces, from, {}, &Piece::end);
+    if (own->cut != theirs->cut) break;
+    from = std::min(own->end, theirs->end);
+  }
+  return from;
+}
 
 Standing Standing::of_sealed(const ChangePositions& positions, std::span<const Snapshot> views) {
   Cut cut;
@@ -33,21 +58,21 @@ Standing Standing::of_open(std::span<const OpenPanes> held, std::span<const Snap
 }
 
 ChangesSince::ChangesSince(const partition::TableDef& table, const Standing& standing,
-                           std::span<const Snapshot> views, const std::set<partition::TableId>& joined) {
+                           std::span<const Snapshot> views, const std::set<partition::TableId>& joined,
+                           Duration reach)
+    : reach(reach) {
   LoggedRows came{.types = types_of(table.schema), .dimensions = joined};
   LoggedRows went = came;
+  std::vector<TimeRange> marks;
   const auto add = [&](ChangedRows changed, TimeRange time, uint64_t first_count) {
     const auto keep = [&](LoggedChanges entry, LoggedRows& rows) {
       entry.count += first_count;
       entry.extent = intersection(entry.extent, time);
-      return rows.entries.emplace_back(std::move(entry)).extent;
+      rows.entries.push_back(std::move(entry));
     };
-    for (const TimeRange times : changed.marked) marked.add(intersection(times, time));
-    for (const LoggedChanges& entry : changed.removing) {
-      for (const TimeRange times : entry.removed_times) removed_times.add(intersection(times, time));
-      keep(removals_of(entry), went);
-    }
-    for (LoggedChanges& entry : changed.logged) added_times.add(keep(std::move(entry), came));
+    for (const TimeRange times : changed.marked) marks.push_back(intersection(times, time));
+    for (const LoggedChanges& entry : changed.removing) keep(removals_of(entry), went);
+    for (LoggedChanges& entry : changed.logged) keep(std::move(entry), came);
   };
 
   for (const Snapshot& view : views) {
@@ -72,8 +97,23 @@ ChangesSince::ChangesSince(const partition::TableDef& table, const Standing& sta
         marked.add(intersection(change.times, time));
     }
   }
+  marked.add(united(std::move(marks)));
+  added_times = times_of(came);
+  removed_times = times_of(went);
   added = std::make_shared<LoggedRows>(std::move(came));
   removed = std::make_shared<LoggedRows>(std::move(went));
+  if (reach == 0us) return;
+  invariant(standing.pieces.size() == 1, "a set with a reach has no slices");
+  series = std::make_shared<SeriesChanges>(added, removed);
+  added_times.add(removed_times);
+  removed_times = added_times = reached_from(added_times, reach);
+  marked = reached_from(marked, reach);
+}
+
+TimeRanges reached_from(const TimeRanges& times, Duration reach) {
+  TimeRanges reached;
+  for (const TimeRange range : times.list) reached.add(partition::reached_from(range, reach));
+  return reached;
 }
 
 }  // namespace millrace::window

@@ -1,7 +1,7 @@
 // The rows that a merger's panes lack, or should no longer have, from the partitions' change logs.
 #pragma once
 
-#include "window/scan/change_cursor.h"
+#include "window/scan/pair_changes.h"
 #include "window/source/protocol.h"
 
 namespace millrace::window {
@@ -21,23 +21,31 @@ struct Standing {
   static Standing of_open(std::span<const OpenPanes> held, std::span<const partition::Snapshot> views);
 
   bool operator==(const Standing&) const = default;
+  // The first time from `from` on whose panes stand elsewhere in `other`.
+  Timestamp first_difference(const Standing& other, Timestamp from) const;
 
   std::vector<Piece> pieces;  // Between them they have all time.
   bool is_sealed = false;
 };
 
+// The times whose pairs may differ once the records of `times` have changed.
+TimeRanges reached_from(const TimeRanges& times, Duration reach);
+
 struct ChangesSince {
-  // Up to `views`, for sets that join those dimensions.
+  // Up to `views`, for sets that join those dimensions and have that reach.
   ChangesSince(const partition::TableDef& table, const Standing& standing,
-               std::span<const partition::Snapshot> views, const std::set<partition::TableId>& joined);
+               std::span<const partition::Snapshot> views, const std::set<partition::TableId>& joined,
+               Duration reach);
 
   // A row may be in both. See cancel_out().
   std::shared_ptr<const LoggedRows> added;
   std::shared_ptr<const LoggedRows> removed;
-  // These cover their times.
+  // These cover their times. With a reach, they cover those of all the pairs that may have changed.
   TimeRanges added_times;
   TimeRanges removed_times;
   TimeRanges marked;  // Where they are not all that has changed.
+  Duration reach{};
+  std::shared_ptr<const SeriesChanges> series;  // Null without one.
 };
 
 }  // namespace millrace::window

@@ -2,7 +2,10 @@
 
 #include <xxhash.h>
 
+#include <ranges>
+
 #include "partition/table/small_dimension.h"
+#include "window/definition/changed_windows.h"
 
 namespace millrace::window {
 namespace {
@@ -12,6 +15,19 @@ namespace {
 uint64_t digest_of(const auto& value, partition::PartitionId partition) {
   const Bytes bytes = to_bytes(value);
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), partition);
+}
+
+// Zero while no change has reached the records of `times`, and another number after each that has.
+uint64_t last_reaching_change(const partition::Snapshot& view, TimeRange times, Duration reach) {
+  constexpr uint64_t kPending = uint64_t{1} << 62;
+  const auto reaches = [&](const partition::Change& change) {
+    return with_reach(change, reach).times.overlaps(times);
+  };
+  for (const partition::ChangeHistory::Entry& entry : std::views::reverse(view.header.changes.entries)) {
+    if (std::ranges::any_of(entry.changes, reaches))
+      return entry.last > view.header.restated ? kPending + view.header.change_count : entry.last;
+  }
+  return 0;
 }
 
 }  // namespace
@@ -45,12 +61,27 @@ Cut cut_of(std::span<const partition::Snapshot> views) {
   return cut;
 }
 
-TimeRanges moved_after(uint32_t restated, std::span<const partition::Snapshot> views) {
+Befallen befallen(TimeRange time, const Cut& cut, std::span<const partition::Snapshot> views) {
+  Befallen worst = Befallen::kOnlyAdded;
+  for (const partition::Snapshot& view : views) {
+    const CutPosition& place = cut.at(view.partition);
+    for (const std::optional<partition::ChangedRows>& rows :
+         {view.open_change_log.after(place.index, time), view.change_log.after(place.changes.count, time)}) {
+      if (!rows || !rows->marked.empty()) return Befallen::kUnknown;
+      if (!rows->removing.empty() || view.header.erasures.last_rule > place.index) worst = Befallen::kRemoved;
+    }
+  }
+  return worst;
+}
+
+TimeRanges moved_after(uint32_t restated, std::span<const partition::Snapshot> views, Duration reach) {
   constexpr size_t kRangesMax = 16;
   std::vector<partition::Change> moves;
-  for (const partition::Snapshot& view : views)
-    std::ranges::copy_if(view.header.changes.after(restated), std::back_inserter(moves),
-                         &partition::Change::removes);
+  for (const partition::Snapshot& view : views) {
+    for (const partition::Change& change : view.header.changes.after(restated)) {
+      if (const partition::Change effect = with_reach(change, reach); effect.removes) moves.push_back(effect);
+    }
+  }
   partition::coalesce(moves, kRangesMax);
   TimeRanges times;
   for (const partition::Change& move : moves) times.add(move.times);
@@ -77,6 +108,23 @@ DimensionStamp stamp_of(const std::set<partition::TableId>& joined, TimeRange ra
   return stamp;
 }
 
+DimensionStamp stamp_of_predecessors(Duration reach, TimeRange range,
+                                     std::span<const partition::Snapshot> views) {
+  DimensionStamp stamp;
+  for (const partition::Snapshot& view : reach > 0us ? views : views.first(0)) {
+    const uint64_t moment = digest_of(view.position, view.partition);
+    // Only the changes behind the seal are counted.
+    const auto digest_before = [&](Timestamp time) {
+      return time > view.header.seal
+                 ? moment
+                 : digest_of(std::pair(last_reaching_change(view, {time - 1us, time}, reach), true),
+                             view.partition);
+    };
+    stamp.add({digest_before(range.begin), digest_before(range.end), moment});
+  }
+  return stamp;
+}
+
 void note_latest(std::span<const partition::Snapshot> views, std::span<PanesFound> sets) {
   ChangesFound latest;
   for (const partition::Snapshot& view : views) {
@@ -93,17 +141,21 @@ void note_corrections(const PaneSet& set, std::span<const partition::Snapshot> v
                       std::span<SplitPane> panes) {
   for (const partition::Snapshot& view : views) {
     const auto last_change = [&](TimeRange times) {
-      return std::pair(view.records.last_tombstone(times),
-                       set.dimensions.empty() ? 0 : view.last_dimension_change(times));
+      // With a reach, a late record alters other records' pairs as a correction would.
+      return std::pair(
+          set.reach > 0us ? last_reaching_change(view, times, set.reach) : view.records.last_tombstone(times),
+          set.dimensions.empty() ? 0 : view.last_dimension_change(times));
     };
     constexpr std::pair<uint64_t, uint64_t> kNone;
-    if (last_change({}) == kNone) continue;
+    if (set.reach == 0us && last_change({}) == kNone) continue;
     for (SplitPane& pane : panes) {
       const TimeRange stretch = set.between_edges(pane[0].range.begin);
       TimeRange windows{set.needed_from(stretch.begin), stretch.end};
       for (const Windows& kind : set.windows)
         windows.end = std::max(windows.end, kind.last_starting_by(stretch.begin).end);
-      const auto last = last_change(windows);
+      // Only the changes behind the seal are counted, so any entry may have altered the pairs of later time.
+      const bool is_uncounted = set.reach > 0us && pane[0].range.end > view.header.seal;
+      const auto last = is_uncounted ? std::pair(view.position, UINT64_MAX) : last_change(windows);
       const uint64_t each = last == kNone ? 0 : digest_of(last, view.partition);
       for (PackedPane& shard : pane) shard.changes += each * shard.records;
     }

@@ -12,6 +12,9 @@ ChangePositions positions_of(std::span<const partition::Snapshot> views);
 bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Snapshot> views);
 bool is_ahead_of(const Cut& cut, std::span<const partition::Snapshot> views);
 Cut cut_of(std::span<const partition::Snapshot> views);
+// What has befallen some time of the partitions since a cut that has them all.
+enum class Befallen : uint8_t { kOnlyAdded, kRemoved, kUnknown };
+Befallen befallen(TimeRange time, const Cut& cut, std::span<const partition::Snapshot> views);
 // Without them, a set that joins those would fail a scan for all that share it.
 bool has_dimensions(const auto& joined, std::span<const partition::Snapshot> views) {
   return std::ranges::all_of(joined, [&](partition::TableId id) {
@@ -19,9 +22,13 @@ bool has_dimensions(const auto& joined, std::span<const partition::Snapshot> vie
   });
 }
 // As ChangesFound::moved.
-TimeRanges moved_after(uint32_t restated, std::span<const partition::Snapshot> views);
+TimeRanges moved_after(uint32_t restated, std::span<const partition::Snapshot> views, Duration reach = {});
 DimensionStamp stamp_of(const std::set<partition::TableId>& joined, TimeRange range,
                         std::span<const partition::Snapshot> views);
+// For a reader of a set with a reach, to be added to that. A range then continues another only if the records
+// that its pairs take from there were the same for both.
+DimensionStamp stamp_of_predecessors(Duration reach, TimeRange range,
+                                     std::span<const partition::Snapshot> views);
 // Sets ChangesFound::last and `seal`. They also bound what a former merger may have given out, so they come
 // from the newest snapshots even if the panes do not.
 void note_latest(std::span<const partition::Snapshot> views, std::span<PanesFound> sets);

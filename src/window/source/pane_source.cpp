@@ -1,6 +1,7 @@
 #include "window/source/pane_source.h"
 
 #include "base/handle.h"
+#include "window/definition/milestone.h"
 #include "window/source/deltas.h"
 #include "window/source/logged_pass.h"
 #include "window/source/pull.h"
@@ -40,6 +41,7 @@ Task<PullPanes::Reply> PaneSource::answer(PullPanes request, std::vector<KnownSe
     joined.insert(known.set->dimensions.begin(), known.set->dimensions.end());
   terms.level.joins = !joined.empty();
   terms.level.dimensions.assign(joined.begin(), joined.end());
+  const std::shared_ptr<void> in_backlog = co_await backlogs_.pass(request);
   const std::shared_ptr<RecentSnapshots::Meeting> meeting = co_await snapshots_.meet(terms);
   const uint32_t next_id = context_.catalog.state()->next_id;
   const Instant asked_at = context_.runtime.now();
@@ -52,16 +54,32 @@ Task<PullPanes::Reply> PaneSource::answer(PullPanes request, std::vector<KnownSe
   } else {
     std::shared_ptr<void> sealing;
     if (is_for_finals(request)) {
+      log_milestone("logged", terms.level.sealed_through, context_.runtime.now() - asked_at);
       const auto seal = sealing_.emplace(sealing_.end(), terms.table, context_.runtime.now(), terms.is_apart);
       sealing = on_release([this, seal] { sealing_.erase(seal); });
     }
-    const auto latest = std::make_shared<RecentSnapshots::Taken>(terms.table, terms.level, next_id, asked_at,
-                                                                 std::move(views));
-    const RecentSnapshots::SharedTaken taken = snapshots_.choose(
-        request, meeting.get(), latest, newest_base(scans_, request, *latest->origin).get());
-    reply.sets = co_await answer_merger(context_, scans_, request, sets, *taken);
-    reply.cut = taken->origin->cut;
-    note_latest(latest->views, reply.sets);
+    const auto answer_from = [&](std::vector<Snapshot> some) -> Task<> {
+      const auto latest = std::make_shared<RecentSnapshots::Taken>(terms.table, terms.level, next_id,
+                                                                   asked_at, std::move(some));
+      const RecentSnapshots::SharedTaken taken = snapshots_.choose(
+          request, meeting.get(), latest, newest_base(scans_, request, *latest->origin).get());
+      Answered answered;
+      try {
+        answered = co_await answer_merger(context_, scans_, other_shards_, request, sets, *taken);
+      } catch (const Error& error) {
+        if (!error.is(sqlstate::kBusy)) snapshots_.note_failure(*taken);
+        throw;
+      }
+      auto& [found, cut] = answered;
+      note_latest(latest->views, found);
+      reply.cut.merge(cut);
+      for (size_t i = 0; i < reply.sets.size(); ++i) reply.sets[i].add(std::move(found[i]));
+      if (reply.sets.empty()) reply.sets = std::move(found);
+    };
+    std::vector<Task<>> answers;
+    for (std::vector<Snapshot>& some : as_scanned(scans_, request, std::move(views)))
+      answers.push_back(answer_from(std::move(some)));
+    co_await when_all(context_.runtime, std::move(answers));
   }
   fit_in_message(reply.sets);
   co_return reply;
@@ -79,13 +97,16 @@ Task<std::vector<Snapshot>> PaneSource::read(const PullPanes& request, PullPanes
   partition::Views views = co_await context_.partitions.read(terms.table, request.partitions, terms.level);
   // Such a pull needs every partition anyway. Without one that is merely slow, the others would be scanned
   // once for this shard, and again for the rest.
-  if (terms.purpose == Purpose::kSeal && terms.priority != Priority::kRevision && !has_tail(request) &&
+  const bool needs_all = terms.priority != Priority::kRevision || terms.is_for_stragglers;
+  if (terms.purpose == Purpose::kSeal && needs_all && !has_tail(request) &&
       std::ranges::count(views.redirected, context_.rpc.self(), &partition::Redirect::leader) > 0)
     views.served.clear();
   reply.redirects = std::move(views.redirected);
   for (const Snapshot& view : views.served) {
     reply.served.push_back(view.partition);
     reply.cutoff = std::max(reply.cutoff, view.header.cutoff);
+    if (terms.level.sealed_through > kBeginningOfTime)
+      reply.clock_version = std::max(reply.clock_version, view.header.unheard_told_in);
     reply.is_consistent &=
         terms.purpose == Purpose::kRefresh || view.header.last_loss <= terms.level.restated;
   }
@@ -108,15 +129,18 @@ Task<> PaneSource::answer_reader(const PullPanes& request, std::span<const Known
   const bool is_urgent = terms.priority != Priority::kScan && (terms.as_of || terms.at);
   ScanQueue::Order order{terms.table, is_urgent ? ScanQueue::Urgency::kFinals : ScanQueue::Urgency::kHistory,
                          terms.is_apart, views};
+  SeriesByRequest series;
   for (size_t i = 0; i < sets.size(); ++i) {
     const PanesWanted& wanted = request.sets[i];
-    Pass& pass = *order.passes.emplace_back(std::make_shared<Pass>(
-        sets[i].compiled_set, wanted.range, cuts_for(*sets[i].set, wanted.range), terms.shard.count));
+    Pass& pass = *order.passes.emplace_back(std::make_shared<Pass>(sets[i].compiled_set, wanted.range,
+                                                                   cuts_for(*sets[i].set, wanted.range),
+                                                                   wanted.part.value_or(terms.shard).count));
     pass.cost = std::make_shared<SetCost>();
+    pass.is_by_value = wanted.part && wanted.part->is_by_value;
     PanesFound& found = reply.sets.emplace_back();
     if (!wanted.changes) continue;
     found.changes = read_from_change_logs(pass, *sets[i].set, *wanted.changes,
-                                          *context_.router.table(terms.table), views);
+                                          *context_.router.table(terms.table), views, series);
   }
   co_await queue_.read(order);
 
@@ -125,12 +149,14 @@ Task<> PaneSource::answer_reader(const PullPanes& request, std::span<const Known
     PanesFound& found = reply.sets[i];
     note_corrections(*sets[i].set, views, pass.panes);
     found.changes.stamp.add(stamp_of(sets[i].set->dimensions, pass.range, views));
+    found.changes.stamp.add(stamp_of_predecessors(sets[i].set->reach, pass.range, views));
     found.processor_time = pass.cost->take_unreported();
     found.is_too_much = pass.is_too_much;
     found.is_slow = pass.is_too_much && pass.is_slow;
     if (terms.sliced_read != 0) found.changes.positions = positions_of(views);
     if (pass.is_too_much) continue;
-    for (SplitPane& pane : pass.panes) found.panes.push_back(std::move(pane[terms.shard.index]));
+    const Shard part = request.sets[i].part.value_or(terms.shard);
+    for (SplitPane& pane : pass.panes) found.panes.push_back(std::move(pane.at(part.index)));
   }
   if (terms.sliced_read != 0) pinned_.keep(terms.sliced_read, views);
 }

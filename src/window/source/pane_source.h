@@ -5,6 +5,7 @@
 #pragma once
 
 #include "window/source/answer.h"
+#include "window/source/backlog_gate.h"
 #include "window/source/pinned_snapshots.h"
 
 namespace millrace::window {
@@ -33,9 +34,11 @@ class PaneSource {
   const Context& context_;
   std::list<Seal> sealing_;
   RecentSnapshots snapshots_{context_.runtime, context_.tuning.snapshots_kept_for};
+  BacklogGate backlogs_{context_.runtime};
   PinnedSnapshots pinned_{context_};
   ScanQueue queue_{context_};
   RecentScans scans_{context_, queue_};
+  OtherShards other_shards_;
 };
 
 // Whether finals may wait for it.

@@ -5,6 +5,7 @@
 #include "base/handle.h"
 #include "base/stoppable.h"
 #include "window/scan/scan.h"
+#include "window/source/paired_scans.h"
 
 namespace millrace::window {
 namespace {
@@ -31,12 +32,16 @@ constexpr std::chrono::nanoseconds kDearForReaders = 500ns;
 constexpr uint64_t kDearWorkMin = 64;
 // Small fillers are packed together, since a job for each would keep the event loop busy.
 constexpr size_t kPackedAtOnceBytes = size_t{4} << 20;
+// So many share no tasks.
+constexpr size_t kFewSets = 3;
+constexpr size_t kLargeFillerBytes = size_t{8} << 20;
 
 struct Source {
   lsm::Snapshot records;
   partition::Dimensions dimensions;
   uint64_t after = 0;
   std::shared_ptr<const LoggedRows> logged;  // In their stead.
+  PairedScans::Source pairs;                 // In the stead of either.
 };
 
 // Small scans share little, and must not outweigh large ones.
@@ -50,57 +55,19 @@ class Job {
  public:
   Job(const Context& context, std::span<Pass* const> passes, const Pace& pace)
       : context_(context), pace_(pace), is_limited_(!pace.is_apart), charge_(context) {
-    for (Pass* pass : passes)
-      fillers_.emplace_back(pass, std::make_shared<Filler>(pass->compiled_set, pass->range, pass->cuts),
-                            fillers_.size());
+    for (Pass* pass : passes) fillers_.emplace_back(pass, filler_for(*pass));
   }
 
+  // A table of millions of groups costs several times as much for each record as a small one, and a leader
+  // may have no room for it. A few sets lose nothing by reading one partition after the other, and being
+  // packed in between.
   Task<> run(std::vector<Source> sources, TimeRange time, uint32_t event_time) {
-    // That of a slow set sorts nothing, and there may be hundreds.
-    const size_t reserved =
-        std::min(kScanBytesReserved, context_.memory->limit_bytes / 32) / (is_limited_ ? 1 : 32);
-    charge_.set(reserved);
-    std::vector<std::shared_ptr<Filler>> fillers;
-    fillers.reserve(fillers_.size());
-    for (const Target& target : fillers_) fillers.push_back(target.filler);
-    const ViewMemory& memory = *context_.memory;
-    const size_t free_bytes = memory.room_bytes() - std::min(memory.used_bytes, memory.room_bytes());
-    const size_t bytes =
-        std::max(reserved, std::min({kScanBytesMax, memory.limit_bytes / 8, free_bytes / 4}));
-    const auto scan =
-        co_await offload(context_.runtime, priority(),
-                         [fillers = std::move(fillers), sources, time, event_time, bytes,
-                          is_limited = is_limited_, catalog = context_.catalog.state()] {
-                           auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited, bytes);
-                           opened->use_summaries(catalog);
-                           for (const auto& [records, dimensions, after, logged] : sources)
-                             logged ? opened->read(logged) : opened->read(records, dimensions, after);
-                           return opened;
-                         });
-    const size_t step_bytes = std::min(kStepBytes, memory.limit_bytes / 16) / (is_limited_ ? 1 : 32);
-    Duration counted{};
-    for (bool has_more = true; has_more;) {
-      const std::shared_ptr<void> room = co_await room_to_grow(*scan, reserved, step_bytes);
-      const Priority step_priority = priority();
-      const auto step = [scan, step_bytes] { return scan->step(step_bytes); };
-      has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, step_priority, step)
-                                       : context_.slow_work->run(pace_.priority, step));
-      // The node's load has to count it, though it ran with the queries.
-      const Duration used = scan->processor_time() - counted;
-      counted += used;
-      if (pace_.priority != Priority::kScan && step_priority == Priority::kScan)
-        context_.runtime.metrics()["window_background_micros_total"] += used.count();
-      note_time(*scan);
-      if (is_limited_ && has_more) watch_costs(*scan);
-      keep_in_bounds(*scan, reserved);
+    const size_t count =
+        pace_.priority == Priority::kScan && fillers_.size() <= kFewSets ? 1 : sources.size();
+    for (std::span left = sources; !left.empty() && !fillers_.empty(); left = left.subspan(count)) {
+      co_await read({left.begin(), left.begin() + static_cast<ptrdiff_t>(count)}, time, event_time);
+      if (left.size() > count) co_await pack_large();
     }
-    const bool is_of_changes = sources[0].logged != nullptr;
-    context_.runtime
-        .metrics()[is_of_changes ? "window_changes_scanned_total" : "window_records_scanned_total"] +=
-        scan->records_read();
-    context_.runtime.metrics()["window_summaries_scanned_total"] += scan->summaries_read();
-
-    for (const Target& target : fillers_) note_cost(*target.pass->compiled_set, scan->cost_of(target.place));
     co_await pack_all();
   }
 
@@ -112,7 +79,77 @@ class Job {
     Scan::Cost noted;
   };
 
+  static std::shared_ptr<Filler> filler_for(const Pass& pass) {
+    return std::make_shared<Filler>(pass.compiled_set, pass.range, pass.cuts);
+  }
+
+  Task<> read(std::vector<Source> sources, TimeRange time, uint32_t event_time) {
+    // That of a slow set sorts nothing, and there may be hundreds.
+    const size_t reserved =
+        std::min(kScanBytesReserved, context_.memory->limit_bytes / 32) / (is_limited_ ? 1 : 32);
+    charge_.set(reserved);
+    std::vector<std::shared_ptr<Filler>> fillers;
+    fillers.reserve(fillers_.size());
+    for (Target& target : fillers_) {
+      target.place = fillers.size();
+      target.noted = {};
+      fillers.push_back(target.filler);
+    }
+    const ViewMemory& memory = *context_.memory;
+    const size_t free_bytes = memory.room_bytes() - std::min(memory.used_bytes, memory.room_bytes());
+    const size_t bytes =
+        std::max(reserved, std::min({kScanBytesMax, memory.limit_bytes / 8, free_bytes / 4}));
+    const auto scan = co_await offload(
+        context_.runtime, priority(),
+        [fillers = std::move(fillers), sources, time, event_time, bytes, is_limited = is_limited_,
+         catalog = context_.catalog.state()] {
+          auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited, bytes);
+          opened->use_summaries(catalog);
+          for (const auto& [records, dimensions, after, logged, pairs] : sources)
+            pairs ? pairs(*opened) : logged ? opened->read(logged) : opened->read(records, dimensions, after);
+          return opened;
+        });
+    const size_t step_bytes = std::min(kStepBytes, memory.limit_bytes / 16) / (is_limited_ ? 1 : 32);
+    Duration counted{};
+    for (bool has_more = true; has_more;) {
+      if (const Duration rest = pace_.rest ? pace_.rest() : 0us; rest > 0us)
+        co_await sleep(context_.runtime, rest);
+      const std::shared_ptr<void> room = co_await room_to_grow(*scan, reserved, step_bytes);
+      const Priority step_priority = priority();
+      const auto step = [scan, step_bytes] { return scan->step(step_bytes); };
+      has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, step_priority, step)
+                                       : context_.slow_work->run(pace_.priority, step));
+      // The node's load has to count it, though it ran with the queries.
+      const Duration used = scan->processor_time() - counted;
+      counted += used;
+      if (pace_.priority != Priority::kScan && step_priority == Priority::kScan)
+        context_.runtime.metrics()["window_background_micros_total"] += used.count();
+      note_time(*scan);
+      if (sources[0].pairs) pace_.last_records.account();
+      if (is_limited_ && has_more) watch_costs(*scan);
+      keep_in_bounds(*scan, reserved);
+    }
+    const bool is_of_changes = sources[0].logged != nullptr;
+    context_.runtime
+        .metrics()[is_of_changes ? "window_changes_scanned_total" : "window_records_scanned_total"] +=
+        scan->records_read();
+    context_.runtime.metrics()["window_summaries_scanned_total"] += scan->summaries_read();
+
+    for (const Target& target : fillers_) {
+      note_cost(*target.pass->compiled_set, scan->cost_of(target.place));
+      target.pass->scanned += share_of(scan->records_read(), target.pass->range, time);
+    }
+  }
+
   Priority priority() const { return pace_.step_priority ? pace_.step_priority() : pace_.priority; }
+
+  Task<> pack_large() {
+    for (Target& target : fillers_) {
+      const size_t bytes = target.filler->memory_bytes();
+      if (bytes < std::min(kLargeFillerBytes, context_.memory->limit_bytes / 32)) continue;
+      co_await pack({{target.pass, std::exchange(target.filler, filler_for(*target.pass))}}, bytes);
+    }
+  }
 
   Task<> pack_all() {
     std::vector<Target> left = std::exchange(fillers_, {});
@@ -133,17 +170,25 @@ class Job {
     std::vector<std::move_only_function<std::vector<SplitPane>()>> works;
     works.reserve(targets.size());
     for (auto& [pass, filler, place, noted] : targets)
-      works.emplace_back(timed(
-          pass->cost, pass->work,
-          [filler = std::move(filler), count = pass->shard_count] { return filler->take_panes(count); }));
+      works.emplace_back(
+          timed(pass->cost, pass->work,
+                [filler = std::move(filler), count = pass->shard_count, is_by_value = pass->is_by_value] {
+                  if (!is_by_value) return filler->take_panes(count);
+                  std::vector<SplitPane> panes = filler->take_panes(1);
+                  for (SplitPane& pane : panes)
+                    pane = split_by_value(filler->compiled_set().def, pane[0], count);
+                  return panes;
+                }));
     auto packed = co_await offload(context_.runtime, priority(), [works = std::move(works)]() mutable {
       std::vector<std::vector<SplitPane>> all;
       all.reserve(works.size());
       for (auto& work : works) all.push_back(std::exchange(work, {})());
       return all;
     });
-    for (size_t i = 0; i < targets.size(); ++i)
+    for (size_t i = 0; i < targets.size(); ++i) {
+      for (const PackedPane& pane : packed[i] | std::views::join) packed_bytes_ += pane.cells.size();
       std::ranges::move(packed[i], std::back_inserter(targets[i].pass->panes));
+    }
   }
 
   void note_time(const Scan& scan) {
@@ -193,7 +238,7 @@ class Job {
 
   // One set's size must not be another's trouble, so only the largest is given up.
   void keep_in_bounds(Scan& scan, size_t reserved) {
-    size_t bytes = std::max(reserved, scan.memory_bytes());
+    size_t bytes = std::max(reserved, scan.memory_bytes()) + packed_bytes_;
     std::pair<size_t, Pass*> largest;
     for (const auto& [pass, filler, place, noted] : fillers_) {
       const size_t own = filler->memory_bytes();
@@ -220,6 +265,7 @@ class Job {
   bool is_limited_;
   Instant began_at_ = context_.runtime.now();
   std::vector<Target> fillers_;
+  size_t packed_bytes_ = 0;
   Charge charge_;
 };
 
@@ -248,7 +294,19 @@ std::vector<Team> in_teams(std::span<Pass* const> passes, size_t count_max) {
 
 // `passes` read the same rows, and between them cover `time`.
 Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange time,
-                std::span<const partition::Snapshot> views, uint32_t event_time, Pace pace) {
+                std::span<const partition::Snapshot> views, uint32_t event_time, Pace pace,
+                const PairedScans& paired) {
+  // Finding pairs is most of such a scan's work, so only its partitions are divided.
+  if (passes[0]->compiled_set->reach > 0us) {
+    const std::vector<PairedScans::Source> all = paired.sources_for(*passes[0], time);
+    std::vector<std::vector<Source>> shares(std::min(pace.workers, all.size()));
+    for (size_t i = 0; i < all.size(); ++i)
+      shares[i % shares.size()].push_back({.logged = passes[0]->logged, .pairs = all[i]});
+    co_return co_await for_each_index(context.runtime, shares.size(), shares.size(), [&](size_t i) -> Task<> {
+      Job job(context, passes, pace);
+      co_await job.run(std::move(shares[i]), time, event_time);
+    });
+  }
   std::vector<Source> sources;
   for (const partition::Snapshot& view : views) {
     const auto known = passes[0]->after.find(view.partition);
@@ -299,6 +357,14 @@ Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine) 
   };
 }
 
+uint64_t share_of(uint64_t records, TimeRange part, TimeRange whole) {
+  const auto length = [](TimeRange time) {
+    return static_cast<double>(micros(time.end)) - static_cast<double>(micros(time.begin));
+  };
+  return part == whole ? records
+                       : static_cast<uint64_t>(static_cast<double>(records) * length(part) / length(whole));
+}
+
 const partition::Snapshot& view_of(std::span<const partition::Snapshot> views,
                                    partition::PartitionId partition) {
   const auto found = std::ranges::lower_bound(views, partition, {}, &partition::Snapshot::partition);
@@ -310,12 +376,15 @@ const partition::Snapshot& view_of(std::span<const partition::Snapshot> views,
 Task<> run_passes(const Context& context, partition::TableId table, std::vector<Pass*> passes,
                   std::span<const partition::Snapshot> views, Pace pace) {
   const uint32_t event_time = context.router.table(table)->event_time;
+  PairedScans paired(context, table, views, pace);
+  co_await paired.find_changed_pairs(passes);
   std::ranges::sort(passes, {}, &Pass::range);
   std::vector<std::pair<std::vector<Pass*>, TimeRange>> groups;
   for (Pass* pass : passes) {
     const auto shared = std::ranges::find_if(groups, [pass](const auto& group) {
       return group.first[0]->logged == pass->logged && group.first[0]->after == pass->after &&
-             (pass->logged || pass->range.begin < group.second.end);
+             (pass->logged || pass->range.begin < group.second.end) &&
+             PairedScans::can_share(*group.first[0], *pass);
     });
     auto& [members, time] =
         shared != groups.end() ? *shared : groups.emplace_back(std::vector<Pass*>(), pass->range);
@@ -325,7 +394,7 @@ Task<> run_passes(const Context& context, partition::TableId table, std::vector<
   std::vector<Task<>> scans;
   scans.reserve(groups.size());
   for (auto& [members, time] : groups)
-    scans.push_back(scan_for(context, std::move(members), time, views, event_time, pace));
+    scans.push_back(scan_for(context, std::move(members), time, views, event_time, pace, paired));
   co_await when_all(context.runtime, std::move(scans));
   for (const Pass* pass : passes) {
     if (pass->logged || pass->work != SetCost::Work::kScanning) continue;

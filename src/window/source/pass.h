@@ -17,6 +17,9 @@ using Positions = std::map<partition::PartitionId, uint64_t>;
 // Cuts `range` at the windows' edges, and within `fine` also at multiples of kLivePaneMax.
 Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine = {});
 
+class LastRecordKeeper;
+struct SeriesChanges;
+
 // One pane set's need of the records within `range`.
 struct Pass {
   SharedCompiledPaneSet compiled_set;
@@ -29,8 +32,14 @@ struct Pass {
   std::shared_ptr<const LoggedRows> logged;
   SharedSetCost cost;  // The pass is too much once that is suspended.
   SetCost::Work work = SetCost::Work::kScanning;
+  bool is_by_value = false;  // As in Spread.
+  // These two are for a set with a reach. `logged` is then one side of the first, and it reads the pairs of
+  // that side.
+  std::shared_ptr<const SeriesChanges> series;
+  bool goes_on = false;  // As in Pairing.
 
   std::vector<SplitPane> panes;
+  uint64_t scanned = 0;      // About how many records its scan read in `range`.
   bool is_too_much = false;  // Then those are of no use.
   // Others should not wait for it again: it exceeded its allowance, or was among the dear ones in a long
   // scan.
@@ -42,14 +51,20 @@ struct Pace {
   size_t workers;  // The most that one scan is split among.
   bool is_apart;   // Whether the passes may take any time.
   Growth& growth;
+  LastRecordKeeper& last_records;
   // If it is not empty, each step runs at the priority that it gives then.
   std::function<Priority()> step_priority;
+  // If it is not empty, it gives the pause before each step.
+  std::function<Duration()> rest;
 };
 
 // Passes that read the same rows of the change logs, or stored records from the same positions that overlap
 // in time, share a scan. Only a ScanQueue calls it.
 Task<> run_passes(const Context& context, partition::TableId table, std::vector<Pass*> passes,
                   std::span<const partition::Snapshot> views, Pace pace);
+
+// Of records that are spread evenly over `whole`.
+uint64_t share_of(uint64_t records, TimeRange part, TimeRange whole);
 
 const partition::Snapshot& view_of(std::span<const partition::Snapshot> views,
                                    partition::PartitionId partition);

@@ -143,6 +143,11 @@ struct TailWanted {
 // What a pull asks of the time that is not sealed. All panes of that time but the tail's are cut at multiples
 // of kLivePaneMax, since a merger may come to seal them, or to drop them, at any of those.
 struct OpenWanted {
+  TimeRange held_time() const {
+    return held.empty() ? TimeRange{kEndOfTime, kEndOfTime}
+                        : TimeRange{held.front().range.begin, held.back().range.end};
+  }
+
   std::vector<OpenPanes> held;  // Their deltas are wanted. They are in order, and leave no gap.
   // Its base is wanted, in PanesFound::panes. It lies before ReadLevel::read_through.
   TimeRange slice{kEndOfTime, kEndOfTime};
@@ -158,6 +163,7 @@ struct OpenFound {
     std::ranges::move(other.tail, std::back_inserter(tail));
     is_tail_refused |= other.is_tail_refused;
     corrections += other.corrections;
+    scanned += other.scanned;
     stamp.add(other.stamp);
   }
 
@@ -171,6 +177,7 @@ struct OpenFound {
   // after HeldPanes::range.
   uint64_t corrections = 0;
   DimensionStamp stamp;  // Of all time.
+  uint64_t scanned = 0;  // About how many stored records were read for PanesFound::panes, wanted or not.
 };
 
 // One pane set's part in a pull.
@@ -189,6 +196,7 @@ struct PanesWanted {
   // Only in a message, since most sets stand alike: the place there of an earlier set, which has this one's
   // positions and cuts. They are then left empty here.
   std::optional<uint32_t> stands_as;
+  std::optional<Shard> part;  // Which of its groups are wanted, if not those of PullTerms::shard.
 };
 
 struct PanesFound {
@@ -263,6 +271,8 @@ struct PullTerms {
   std::vector<NamedVersion> versions;  // With that.
   std::optional<Cut> at;  // With kOnce and `as_of`: the very snapshots, since open panes are to be read.
   Pacing pacing;          // With kOnce.
+  // With kSeal: it is for the deltas of open panes, and no final waits for it.
+  bool is_for_stragglers = false;
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.
@@ -280,6 +290,8 @@ struct PullPanes {
     Since<8> since_8;
     Cut cut;                       // With a seal: that of all its panes.
     bool omits_positions = false;  // Each set's ChangesFound::positions are then those of that cut.
+    // Earlier readings of the clock may lack the name of a write that the pull's seal has passed.
+    uint64_t clock_version = 0;
   };
 
   PullTerms terms;

@@ -1,6 +1,7 @@
 #include "window/source/pull.h"
 
 #include "base/finalized.h"
+#include "partition/clock/client.h"
 #include "partition/routing/agents.h"
 
 namespace millrace::window {
@@ -10,7 +11,10 @@ using partition::PartitionId;
 
 // Silence ends a call long before this. It bounds only a scan that makes progress.
 constexpr Duration kScanTimeMax = 1h;
+constexpr Duration kReadingPatience = 2s;
 constexpr int kFurtherSearchesMax = 4;
+constexpr int kQuickRefusals = 6;
+constexpr Duration kPauseAfterRefusals = 150ms;
 constexpr size_t kStandingsMax = 16;
 // A gatherer adds up sets of about so many bytes in one job, and counts this much for each pane.
 constexpr size_t kCombinedAtOnceBytes = size_t{512} << 10;
@@ -77,10 +81,15 @@ Task<> combine_all(Runtime& runtime, const Pull& request, std::span<PanesFound> 
       for (const PackedPane& pane : *panes) bytes += kPaneBytes + pane.cells.size();
     }
   }
+  // Slices come well ahead of their seal, and are many times as large.
+  const bool is_slice = std::ranges::any_of(
+      request.sets, [](const Pull::Set& set) { return set.open && !is_empty(set.open->slice); });
+  const Priority priority =
+      std::max(request.terms.priority, is_slice ? Priority::kRevision : Priority::kPane);
   co_await for_each_index(runtime, jobs.size(), runtime.worker_count(), [&](size_t job) -> Task<> {
     std::vector<std::pair<SharedPaneSet, std::vector<PackedPane>>> lists;
     for (const auto& [set, panes] : jobs[job]) lists.emplace_back(set, std::move(*panes));
-    lists = co_await offload(runtime, request.terms.priority, [lists = std::move(lists)]() mutable {
+    lists = co_await offload(runtime, priority, [lists = std::move(lists)]() mutable {
       for (auto& [set, panes] : lists) panes = combined(set, panes);
       return std::move(lists);
     });
@@ -141,11 +150,12 @@ class Collector {
       if (std::ranges::binary_search(asked, id) || (from_ == From::kLeaders && table->is_held_by(node, id)))
         message.partitions.push_back(id);
     }
-    for (const auto& [set, range, is_unprivileged, held, changes, open] : request_.sets) {
+    for (const auto& [set, range, is_unprivileged, held, changes, open, part] : request_.sets) {
       const bool is_new = request_.terms.purpose == PullTerms::Purpose::kOnce;
       PanesWanted& wanted = message.sets.emplace_back(set->id, is_new ? set->encoded : Bytes(), range);
       wanted.is_unprivileged = is_unprivileged;
       wanted.changes = changes;
+      wanted.part = part;
       wanted.held = {held.range, {}, held.stale};
       wanted.stands_as = standings_[message.sets.size() - 1];
       const std::span<const PartitionId> spelt =
@@ -191,6 +201,11 @@ class Collector {
     // A leader and the one that it has replaced may both answer.
     if (std::ranges::all_of(reply->served, [&](PartitionId id) { return is_missing(id); })) add(*reply);
 
+    // A merger has several rounds under way, and every shard has. All those would keep a new leader busy.
+    if (from_ == From::kLeaders && request_.terms.purpose == PullTerms::Purpose::kSeal &&
+        reply->served.empty() && ++refusals_ > kQuickRefusals)
+      co_await sleep(context_.runtime, jittered(context_.runtime, kPauseAfterRefusals));
+
     partition::Redirects redirects;
     for (const PartitionId id : asked) {
       if (!is_missing(id)) continue;
@@ -204,6 +219,7 @@ class Collector {
     pulled_.missing = without(pulled_.missing, reply.served);
     pulled_.partitions += reply.served.size();
     pulled_.cutoff = std::max(pulled_.cutoff, reply.cutoff);
+    pulled_.clock_version = std::max(pulled_.clock_version, reply.clock_version);
     pulled_.is_consistent &= reply.is_consistent;
     for (const auto& [partition, place] : reply.cut) {
       if (reply.omits_positions && place.changes.count > 0) omitted_[partition] = place.changes;
@@ -223,6 +239,7 @@ class Collector {
   ChangePositions omitted_;  // By the replies so far.
   Pulled pulled_;
   Charge charge_;
+  int refusals_ = 0;
   // Only at the end of a long scan, or its failure, can the search begin for the partitions that it left out.
   std::optional<Instant> scanned_until_;
 };
@@ -296,6 +313,19 @@ void fit_in_message(std::span<PanesFound> sets) {
   while (bytes_of(sets) > kReplyBytesMax) give_up_largest(sets);
 }
 
+Task<uint64_t> await_reading(const Context& context, partition::TableId table, uint64_t version) {
+  const std::shared_ptr<partition::ClockFollower> clock = context.partitions.clock(table);
+  if (clock->reading().version >= version) co_return version;
+  // A clock that has been lost has forgotten them, and may have gone back.
+  version = std::min(version, (co_await partition::read_clock(context.router, table)).version);
+  for (const Instant deadline = context.runtime.now() + kReadingPatience;
+       clock->reading().version < version;) {
+    if (!co_await clock->changed().wait_until(deadline))
+      throw Error(sqlstate::kUnavailable, "the table's clock is out of reach");
+  }
+  co_return version;
+}
+
 Task<Pulled> pull(const Context& context, Pull request, std::vector<PartitionId> partitions,
                   Duration patience) {
   const bool is_flat = context.router.branches(*context.router.table(request.terms.table)).is_flat();
@@ -303,6 +333,9 @@ Task<Pulled> pull(const Context& context, Pull request, std::vector<PartitionId>
                       is_flat ? Collector::From::kLeaders : Collector::From::kGatherers);
   Pulled pulled = co_await collector.collect(patience);
   count_arrival(context.runtime.metrics(), "merged", pulled);
+  // A partition's answer may overtake the reading that names the writes which it has told the clock of.
+  if (pulled.clock_version > 0)
+    pulled.clock_version = co_await await_reading(context, request.terms.table, pulled.clock_version);
   co_return pulled;
 }
 
@@ -319,7 +352,8 @@ Task<PullPanes::Reply> gather(const Context& context, Pull request, std::vector<
              .sets = std::move(pulled.sets),
              .cutoff = pulled.cutoff,
              .is_consistent = pulled.is_consistent,
-             .cut = std::move(pulled.cut)};
+             .cut = std::move(pulled.cut),
+             .clock_version = pulled.clock_version};
 }
 
 }  // namespace millrace::window

@@ -13,6 +13,7 @@ struct Pull {
     HeldPanes held;
     std::optional<ChangesWanted> changes;
     std::optional<OpenWanted> open;
+    std::optional<Shard> part;
   };
 
   PullTerms terms;
@@ -24,11 +25,17 @@ struct Pulled {
   std::vector<partition::PartitionId> missing;  // In order.
   Timestamp cutoff = kBeginningOfTime;          // See PullPanes.
   bool is_consistent = true;
-  size_t partitions = 0;  // That have answered.
-  Cut cut;                // See PullPanes.
+  size_t partitions = 0;       // That have answered.
+  Cut cut;                     // See PullPanes.
+  uint64_t clock_version = 0;  // Likewise.
 };
 
+// Waits until this node's reading of the clock has that version, or the clock's own if that is lower, and
+// returns which. Throws kUnavailable if the clock is out of reach.
+Task<uint64_t> await_reading(const Context& context, partition::TableId table, uint64_t version);
+
 // Counts each of `partitions` once, and asks again for just those that are missing until `patience` is over.
+// By then this node's reading of the clock has every name that finals from those panes must give.
 Task<Pulled> pull(const Context& context, Pull request, std::vector<partition::PartitionId> partitions,
                   Duration patience);
 // A gatherer's part in that.

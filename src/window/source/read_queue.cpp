@@ -131,7 +131,9 @@ struct ReadQueue::Waiting {
 };
 
 Task<PullPanes::Reply> ReadQueue::answer(PullPanes request, std::vector<Known> sets) {
-  if (!can_be_shared(request)) co_return co_await source_(std::move(request), std::move(sets));
+  // Each step would read back for its predecessors, and any late record would set it at odds with the next.
+  const bool has_reach = std::ranges::any_of(sets, [](const Known& known) { return known.set->reach > 0us; });
+  if (has_reach || !can_be_shared(request)) co_return co_await source_(std::move(request), std::move(sets));
   Line& line = lines_[request.terms.table];
   const auto pull = std::make_shared<Waiting>(context_, std::move(request), std::move(sets));
   enter(line, *pull);

@@ -21,6 +21,7 @@ constexpr Duration kAwaitedFor = partition::ChangeLogTuning().kept_for;
 constexpr Duration kSliceKeptFor = 40s;
 // Mergers pull several times within this.
 constexpr Duration kSetKeptFor = 45s;
+constexpr Duration kNeededWithin = 5s;
 constexpr size_t kPaneOverheadBytes = 128;
 
 // For the governor, while the result is held.
@@ -69,21 +70,21 @@ RecentScans::Set& RecentScans::of(partition::TableId table, PaneSetId set) {
   return found;
 }
 
-std::shared_ptr<const ChangesSince> RecentScans::changes_since(const partition::TableDef& table,
-                                                               const Standing& after,
-                                                               const std::shared_ptr<const Origin>& origin,
-                                                               std::span<const Snapshot> views,
-                                                               const std::set<partition::TableId>& joined) {
+std::shared_ptr<const RecentScans::Changes> RecentScans::changes_since(
+    const partition::TableDef& table, const Standing& after, const std::shared_ptr<const Origin>& origin,
+    std::span<const Snapshot> views, const PaneSet& set) {
   // The sets of one pull mostly ask alike, so the newest come first.
   auto found = std::ranges::find_if(logged_ | std::views::reverse, [&](const Logged& one) {
-    return one.table == table.id && (one.origin == origin || *one.origin == *origin) && one.after == after &&
-           one.changes->added->dimensions == joined &&
-           one.changes->added->types.size() == table.schema.size();
+    return one.table == table.id && (one.origin == origin || *one.origin == *origin) &&
+           one.changes->after == after && one.changes->added->dimensions == set.dimensions &&
+           one.changes->reach == set.reach && one.changes->added->types.size() == table.schema.size();
   });
-  Logged& logged = found != logged_.rend()
-                       ? *found
-                       : logged_.emplace_back(table.id, after, origin,
-                                              std::make_shared<ChangesSince>(table, after, views, joined));
+  Logged& logged =
+      found != logged_.rend()
+          ? *found
+          : logged_.emplace_back(table.id, origin,
+                                 std::make_shared<Changes>(
+                                     ChangesSince(table, after, views, set.dimensions, set.reach), after));
   logged.used_at = context_.runtime.now();
   return logged.changes;
 }
@@ -91,6 +92,7 @@ std::shared_ptr<const ChangesSince> RecentScans::changes_since(const partition::
 void RecentScans::start(const PullTerms& terms, std::vector<SharedPart> parts, std::vector<Snapshot> views) {
   if (parts.empty()) return;
   ScanQueue::Order order{terms.table, parts[0]->urgency, terms.is_apart, std::move(views)};
+  order.is_for_mergers = true;
   const auto ending = std::make_shared<Ending>(Signal(context_.runtime));
   for (const SharedPart& part : parts) {
     part->ending = ending;
@@ -105,13 +107,16 @@ void RecentScans::start(const PullTerms& terms, std::vector<SharedPart> parts, s
 Task<> RecentScans::run(ScanQueue::Order order, std::span<const SharedPart> parts) {
   using enum ScanQueue::Urgency;
   const partition::TableId table = order.table;
-  // No final waits for a base yet. It is falling behind only if it takes longer than its slice lasted.
   std::shared_ptr<void> working = order.urgency == kFinals ? count_as_job(context_.runtime, parts) : nullptr;
-  Timer overdue;
-  if (const TimeRange slice = parts[0]->pass.range; order.urgency == kBases) {
-    overdue = context_.runtime.after(slice.end - slice.begin,
-                                     [&] { working = count_as_job(context_.runtime, parts); });
-  }
+  // A base is falling behind only if it takes longer than its slice lasted, and finals are about to need it.
+  const auto watch = [&](TimeRange slice) -> Task<> {
+    const auto clock = context_.partitions.clock(table);
+    co_await sleep(context_.runtime, slice.end - slice.begin);
+    while (clock->reading().marks.seal() + kNeededWithin < slice.begin) co_await clock->changed().wait();
+    working = count_as_job(context_.runtime, parts);
+  };
+  TaskScope watching;
+  if (order.urgency == kBases) watching.spawn(watch(parts[0]->pass.range));
 
   Result<> outcome;
   try {
@@ -148,7 +153,7 @@ Task<> RecentScans::cancel_out_rows(partition::TableId table, std::span<const Sh
   for (const SharedPart& first : parts) {
     if (!first->changes || first->pass.logged) continue;
     std::array rows{first->changes->added, first->changes->removed};
-    if (!rows[1]->entries.empty()) {
+    if (!rows[1]->entries.empty() && !first->changes->series) {
       rows = co_await offload(
           context_.runtime, priority,
           [rows, def = context_.router.table(table), bytes = context_.runtime.memory().limit_bytes()] {
@@ -159,7 +164,9 @@ Task<> RecentScans::cancel_out_rows(partition::TableId table, std::span<const Sh
           });
     }
     for (const SharedPart& part : parts) {
-      if (part->changes == first->changes) part->pass.logged = rows[part->is_of_removed ? 1 : 0];
+      if (part->changes != first->changes) continue;
+      part->pass.logged = rows[part->is_of_removed ? 1 : 0];
+      part->pass.series = first->changes->series;
     }
   }
 }
@@ -168,6 +175,8 @@ bool RecentScans::is_wanted(const Part& part) const {
   if (part.users > 0) return true;
   const Duration unused = context_.runtime.now() - part.used_at;
   if (!part.is_done()) {
+    if (!part.is_apart) return unused <= kKeptFor;
+    // Its scan may take any time, so it ends soon once its views have been dropped.
     const auto is_served = [&](const SharedView& view) { return window::bind(view, *part.set) != nullptr; };
     return unused <= kKeptWhenShortFor ||
            (unused <= kKeptFor &&

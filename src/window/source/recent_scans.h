@@ -4,6 +4,8 @@
 // Nothing here is ever updated, and losing any of it costs only a scan.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+
 #include "window/source/changes_since.h"
 #include "window/source/scan_queue.h"
 
@@ -30,6 +32,11 @@ class RecentScans {
     std::optional<Result<>> outcome;
   };
 
+  // What some panes lack.
+  struct Changes : ChangesSince {
+    Standing after;
+  };
+
   // One set's part in a scan.
   struct Part {
     bool is_done() const { return ending && ending->outcome; }
@@ -39,16 +46,17 @@ class RecentScans {
     Pass pass;
     SharedPaneSet set;
     std::shared_ptr<const Origin> origin;
-    std::shared_ptr<const ChangesSince> changes;  // Null if it is of stored records.
+    std::shared_ptr<const Changes> changes;  // Null if it is of stored records.
     bool is_of_removed = false;
     bool is_fine = false;  // Whether it is cut at every multiple of kLivePaneMax.
     ScanQueue::Urgency urgency;
     bool is_apart;
 
     std::shared_ptr<Ending> ending;
-    Instant used_at;
+    Instant made_at;
+    Instant used_at = made_at;
     size_t users = 0;
-    std::set<uint32_t> fetched_by;  // Shards.
+    boost::container::flat_set<uint32_t> fetched_by;  // The shards' parts.
     size_t bytes = 0;
     bool is_forgotten = false;
   };
@@ -66,10 +74,10 @@ class RecentScans {
   // The result stays valid until the next wait.
   Set& of(partition::TableId table, PaneSetId set);
   // From `after` to `views`, which are at `origin`. Those who ask alike get the same, and so share its scans.
-  std::shared_ptr<const ChangesSince> changes_since(const partition::TableDef& table, const Standing& after,
-                                                    const std::shared_ptr<const Origin>& origin,
-                                                    std::span<const partition::Snapshot> views,
-                                                    const std::set<partition::TableId>& joined);
+  std::shared_ptr<const Changes> changes_since(const partition::TableDef& table, const Standing& after,
+                                               const std::shared_ptr<const Origin>& origin,
+                                               std::span<const partition::Snapshot> views,
+                                               const PaneSet& set);
   // Scans for new parts, which have one urgency. That goes on for a while if nobody waits, since a merger
   // that has given up will ask again.
   void start(const PullTerms& terms, std::vector<SharedPart> parts, std::vector<partition::Snapshot> views);
@@ -77,9 +85,8 @@ class RecentScans {
  private:
   struct Logged {
     partition::TableId table;
-    Standing after;
     std::shared_ptr<const Origin> origin;
-    std::shared_ptr<const ChangesSince> changes;
+    std::shared_ptr<const Changes> changes;
     Instant used_at;
   };
 

@@ -2,6 +2,7 @@
 
 #include "base/handle.h"
 #include "window/source/deltas.h"
+#include "window/source/pane_source.h"
 
 namespace millrace::window {
 namespace {
@@ -39,6 +40,12 @@ bool is_unchanged_since(const CutPosition& place, const Snapshot& view) {
   if (place.index == view.position) return true;
   const std::optional<partition::ChangedRows> open = view.open_change_log.after(place.index);
   return open && open->logged.empty() && open->removing.empty() && open->marked.empty();
+}
+
+// Whether the request's slice has changed between them in a way that no delta tells.
+bool has_outdated_slice(const Taken& earlier, const Taken& latest, const PullPanes& request) {
+  return !request.sets.empty() && request.sets[0].open && !is_empty(request.sets[0].open->slice) &&
+         befallen(request.sets[0].open->slice, earlier.origin->cut, latest.views) == Befallen::kUnknown;
 }
 
 }  // namespace
@@ -84,14 +91,20 @@ RecentSnapshots::SharedTaken RecentSnapshots::choose(const PullPanes& request, M
   const Duration age = age_max(request, kept_for_);
   const auto first = std::ranges::find_if(kept_, [&](const Kept& kept) {
     const Taken& taken = *kept.taken;
+    if (kept.has_failed) return false;
     if (scanned != nullptr && !scanned->leads_to(*taken.origin, {.end = kBeginningOfTime})) return false;
     // A base takes a while, and shards that come meanwhile should need no delta on top of it.
     const bool is_scanned = taken.origin.get() == scanned && age >= kept_for_;
     // A shard that comes late takes the steps that the others took, since their deltas have been scanned.
+    const bool is_same_seal = taken.level.sealed_through == latest->level.sealed_through &&
+                              (is_for_finals(request) || request.terms.is_for_stragglers);
     const bool is_next_step = !has_tail(request) && taken.at > latest->at - kStepsKeptFor * kept_for_ &&
                               !kept.used_by.contains(request.terms.shard.index) &&
-                              2 * kept.used_by.size() >= request.terms.shard.count;
-    return (taken.at > latest->at - age || is_scanned || is_next_step) && will_do(taken, *latest, request);
+                              (is_same_seal || 2 * kept.used_by.size() >= request.terms.shard.count);
+    if ((taken.at <= latest->at - age && !is_scanned && !is_next_step) || !will_do(taken, *latest, request))
+      return false;
+    // A shard that has had to drop a slice would only drop the same one again.
+    return !kept.used_by.contains(request.terms.shard.index) || !has_outdated_slice(taken, *latest, request);
   });
   return use(first != kept_.end() ? first->taken : std::move(latest), request.terms.shard);
 }
@@ -111,6 +124,10 @@ RecentSnapshots::SharedTaken RecentSnapshots::use(SharedTaken taken, Shard shard
                                           [this, kept] { kept_.erase(kept); });
           }),
           taken.get()};
+}
+
+void RecentSnapshots::note_failure(const Taken& taken) {
+  for (Kept& kept : kept_) kept.has_failed |= kept.taken.get() == &taken;
 }
 
 bool RecentSnapshots::go_back(const PullTerms& terms, std::span<Snapshot> views) const {

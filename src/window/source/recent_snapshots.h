@@ -40,6 +40,9 @@ class RecentSnapshots {
   // The oldest that the request could have been answered from, or else `latest`. None is behind `scanned`,
   // the newest of the bases that it can use, which may be null. They are kept while the result is held.
   SharedTaken choose(const PullPanes& request, Meeting* meeting, SharedTaken latest, const Origin* scanned);
+  // Call it when an answer from `taken` has failed. They may have a damaged file that the partition has since
+  // replaced, so they are not chosen again.
+  void note_failure(const Taken& taken);
   // Replaces each of `views` that has changed since the terms' `at` or `as_of`. False if one is not kept.
   bool go_back(const PullTerms& terms, std::span<partition::Snapshot> views) const;
 
@@ -49,6 +52,7 @@ class RecentSnapshots {
     size_t users = 0;
     std::set<uint32_t> used_by;  // Shards.
     Timer expiry;
+    bool has_failed = false;
   };
 
   SharedTaken use(SharedTaken taken, Shard shard);

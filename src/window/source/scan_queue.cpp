@@ -20,8 +20,10 @@ constexpr Duration kGatherFor = 2ms;
 constexpr Duration kSpareTimeMin = 10s;
 constexpr Duration kLeisureMax = 3500ms;
 constexpr Duration kHurryFor = 1min;
-// Others should not wait for a set whose scans give more.
-constexpr size_t kLargeCells = 500'000;
+// With no more workers, history takes its processor from the slices however low its priority is. So while
+// slices wait for each other, it pauses before each step, and gets about a twentieth of a processor.
+constexpr size_t kFewWorkers = 3;
+constexpr Duration kHistoryRest = 300ms;
 
 bool are_same(std::span<const Snapshot> some, std::span<const Snapshot> others) {
   return std::ranges::equal(some, others, [](const Snapshot& one, const Snapshot& other) {
@@ -30,11 +32,12 @@ bool are_same(std::span<const Snapshot> some, std::span<const Snapshot> others) 
   });
 }
 
-// Readers' pulls have been joined before they come here, and a backlog is pulled for all its sets at once.
+// Readers' pulls have been joined before they come here.
 bool is_shareable(const Order& order) {
-  return !order.is_apart && order.urgency != Urgency::kHistory &&
-         std::ranges::none_of(
-             order.passes, [](const auto& pass) { return pass->compiled_set->recent_cells > kLargeCells; });
+  return !order.is_apart && (order.urgency != Urgency::kHistory || order.is_for_mergers) &&
+         std::ranges::none_of(order.passes, [](const auto& pass) {
+           return is_large(*pass->compiled_set) || pass->compiled_set->reach > 0us;
+         });
 }
 
 Priority priority_of(Urgency urgency) {
@@ -101,6 +104,11 @@ bool ScanQueue::has_time_to_spare(const Batch& batch) {
   return now >= hurries_until_ && batch.order.passes[0]->range.begin >= seal + kSpareTimeMin;
 }
 
+bool ScanQueue::are_slices_waiting() const {
+  return std::ranges::any_of(std::views::values(bases_),
+                             [](const Turns& turns) { return turns.waiting() > 0; });
+}
+
 Task<> ScanQueue::run(Batch& batch) {
   const Order& order = batch.order;
   const auto is_this = [&](const std::weak_ptr<Batch>& open) { return open.lock().get() == &batch; };
@@ -109,8 +117,11 @@ Task<> ScanQueue::run(Batch& batch) {
   Turns::Turn turn;
   if (order.urgency == Urgency::kHistory) {
     turn = co_await (order.is_apart ? history_apart_ : history_).take();
-  } else if (is_open() && order.urgency == Urgency::kBases) {
-    turn = co_await bases_.try_emplace(order.table, context_.runtime, 1).first->second.take();
+  } else if (!order.is_apart && order.urgency == Urgency::kBases) {
+    Turns& turns = bases_.try_emplace({order.table, is_open()}, context_.runtime, 1).first->second;
+    turn = co_await turns.take(micros(order.passes[0]->range.begin));
+  } else if (order.urgency == Urgency::kRevisions && is_open()) {
+    turn = co_await revisions_.try_emplace(order.table, context_.runtime, 1).first->second.take();
   }
   bool is_at_leisure = !order.is_apart && order.urgency == Urgency::kBases && has_time_to_spare(batch);
   std::erase_if(open_, is_this);
@@ -121,13 +132,15 @@ Task<> ScanQueue::run(Batch& batch) {
                                                                             : nullptr;
   const size_t sharers = order.is_apart ? running_apart_ : is_at_leisure ? 2 : 1;
   Pace pace{priority_of(order.urgency), std::max<size_t>(context_.runtime.worker_count() / sharers, 1),
-            order.is_apart, growth_};
+            order.is_apart, growth_, last_records_};
   if (order.urgency == Urgency::kBases) {
     pace.step_priority = [&] {
       is_at_leisure = is_at_leisure && has_time_to_spare(batch);
       return is_at_leisure ? Priority::kScan : finals_running_ > 0 ? Priority::kRevision : Priority::kPane;
     };
   }
+  if (order.urgency == Urgency::kHistory && context_.runtime.worker_count() <= kFewWorkers)
+    pace.rest = [this] { return are_slices_waiting() ? kHistoryRest : 0us; };
   std::vector<Pass*> passes;
   for (const auto& pass : order.passes) {
     if (!pass->is_too_much) passes.push_back(pass.get());

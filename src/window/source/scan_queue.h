@@ -4,18 +4,23 @@
 #include <list>
 
 #include "window/definition/turns.h"
-#include "window/source/pass.h"
+#include "window/source/paired_scans.h"
 
 namespace millrace::window {
+
+// Others should not wait for such a set's scans.
+inline bool is_large(const CompiledPaneSet& set) { return set.recent_cells > 500'000; }
 
 class ScanQueue {
  public:
   enum class Urgency : uint8_t {
     kFinals,  // Or a reader of the mergers' panes.
-    // Of time that is still open. A table's run one at a time, in the order in which they came: on half of
+    // Of time that is still open. A table's run one at a time, the earliest first: on half of
     // the background workers while there is time to spare, and otherwise as finals do, but giving way to
     // those.
     kBases,
+    // Tails, and deltas that no final waits for. A table's run one at a time too, so that the shards
+    // which ask meanwhile share the next.
     kRevisions,
     // A few run at a time, on the background workers. The system gives those a quarter of a busy processor.
     kHistory,
@@ -27,6 +32,7 @@ class ScanQueue {
     bool is_apart = false;  // As in PullTerms.
     std::vector<partition::Snapshot> views;
     std::vector<std::shared_ptr<Pass>> passes;
+    bool is_for_mergers = false;
   };
 
   explicit ScanQueue(const Context& context);
@@ -48,12 +54,15 @@ class ScanQueue {
   std::shared_ptr<Batch> join(const Order& order);
   Task<> run(Batch& batch);
   bool has_time_to_spare(const Batch& batch);
+  bool are_slices_waiting() const;
 
   const Context& context_;
   Growth growth_;
+  LastRecordKeeper last_records_{context_};
   Turns history_;
   Turns history_apart_;
-  std::map<partition::TableId, Turns> bases_;
+  std::map<std::pair<partition::TableId, bool>, Turns> bases_;  // Large sets have their own.
+  std::map<partition::TableId, Turns> revisions_;
   Instant hurries_until_;                 // Bases have lately been too slow at leisure.
   std::list<std::weak_ptr<Batch>> open_;  // Those that others may still join.
   size_t finals_running_ = 0;

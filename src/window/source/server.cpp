@@ -118,13 +118,19 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find, std
     });
   }
   const std::optional<Timestamp> slice_end = end_of_slices(request.sets);
-  const std::optional<Timestamp> through =
-      is_for_finals(request) ? std::optional(request.terms.level.sealed_through) : slice_end;
+  const bool is_for_stragglers = request.terms.is_for_stragglers;
+  const std::optional<Timestamp> through = is_for_finals(request) || is_for_stragglers
+                                               ? std::optional(request.terms.level.sealed_through)
+                                               : slice_end;
   const Instant began = context_.runtime.now();
   PullPanes::Reply reply = co_await find(std::move(request), runnable);
   if (through > kBeginningOfTime)
-    log_milestone(fmt::format("{}{}", slice_end ? "base_" : "", step), *through,
-                  context_.runtime.now() - began);
+    log_milestone(fmt::format("{}{}",
+                              slice_end           ? "base_"
+                              : is_for_stragglers ? "stragglers_"
+                                                  : "",
+                              step),
+                  *through, context_.runtime.now() - began);
   omit_positions(reply);
   reply.sets.resize(runnable.size());
   for (size_t i = 0; i < sets->size(); ++i) {
@@ -151,7 +157,8 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
                            .is_unprivileged = wanted.is_unprivileged,
                            .held = std::move(wanted.held),
                            .changes = wanted.changes,
-                           .open = std::move(wanted.open)});
+                           .open = std::move(wanted.open),
+                           .part = wanted.part});
     }
     return gather(context_, std::move(pull), std::move(asked.partitions), patience);
   };

@@ -9,11 +9,10 @@ namespace {
 constexpr size_t kTurnBytes = size_t{16} << 20;
 constexpr size_t kTurnsMin = 2;
 constexpr size_t kSharesInLimit = 64;
-constexpr size_t kShareBytesMin = size_t{32} << 10;
 
 // Without the strings, which it may share.
 size_t own_bytes(const Event& event) {
-  size_t bytes = sizeof(Event) + event.json.size();
+  size_t bytes = sizeof(Event) + event.json.size() + event.json_head.blocks.size();
   for (const Batch* rows : {&event.rows, &event.removed}) {
     for (const Column& column : rows->columns) bytes += column.memory_bytes() - column.strings.chars.size();
   }
@@ -100,9 +99,10 @@ void Backlog::Account::renew() {
   backlog_.debtors_.splice(backlog_.debtors_.end(), backlog_.debtors_, *place_);
 }
 
-Backlog::Backlog(Runtime& runtime)
+Backlog::Backlog(Runtime& runtime, const Tuning& tuning)
     : runtime_(runtime),
-      limit_bytes_(runtime.memory().windows_bytes_max() / 2),
+      limit_bytes_(std::min(runtime.memory().windows_bytes_max() / 2, tuning.backlog_bytes_max)),
+      share_bytes_min_(tuning.subscribers_bytes_min),
       turns_(runtime, std::max(kTurnsMin, limit_bytes_ / kTurnBytes)),
       change_turns_(runtime, kTurnsMin),
       memory_turns_(runtime, 1),
@@ -127,7 +127,8 @@ bool Backlog::has_room_for(std::span<const EventPtr> events, bool are_for_all) c
 
 size_t Backlog::share_bytes() const {
   if (!is_over(limit_bytes_)) return SIZE_MAX;
-  return is_over(2 * limit_bytes_) ? kShareBytesMin : std::max(kShareBytesMin, limit_bytes_ / kSharesInLimit);
+  return is_over(2 * limit_bytes_) ? share_bytes_min_
+                                   : std::max(share_bytes_min_, limit_bytes_ / kSharesInLimit);
 }
 
 // The newest stays whatever its size, since it is the one that most subscribers are about to ask for.

@@ -48,7 +48,7 @@ class Backlog {
     std::optional<std::list<Account*>::iterator> place_;  // In debtors_, while it has events.
   };
 
-  explicit Backlog(Runtime& runtime);
+  explicit Backlog(Runtime& runtime, const Tuning& tuning = {});
 
   // Reads of changed windows take turns apart, so that no final waits for one.
   enum class Lane : uint8_t { kFinals, kChanges };
@@ -77,6 +77,7 @@ class Backlog {
 
   Runtime& runtime_;
   size_t limit_bytes_;
+  size_t share_bytes_min_;
   Turns turns_;
   Turns change_turns_;
   Turns memory_turns_;

@@ -20,6 +20,18 @@ constexpr Duration kBulkCountsFor = 15s;
 constexpr size_t kWindowsAheadMax = 256;
 // Runs of changed windows are read together within so many slides. Sender names fewer empty windows in more.
 constexpr int kSlidesPerRead = 8192;
+// Fewer empty messages cost less than finding out which of them are needed.
+constexpr int kNeedlessWindowsMax = 16;
+// Of a stretch that is sent again whole, so as not to show which of its windows have changed.
+constexpr int kCoveringWindowsMax = 1500;
+
+int64_t slides_in(const EndSet& ends, const View& view) {
+  Duration all{};
+  for (const TimeRange some : ends.ranges()) all += some.end - some.begin;
+  return all / view.plan.window.slide;
+}
+
+EndSet in_both(const EndSet& a, const EndSet& b) { return a.without(a.without(b)); }
 
 // Whether it is a roll-up, or is stacked on one.
 bool shows_saved_windows(const Context& context, const catalog::ViewDef& view) {
@@ -66,7 +78,7 @@ Task<> ChangeFollower::run() {
     try {
       while (true) co_await follow_next();
     } catch (const Error& error) {
-      if (!error.is(sqlstate::kUnavailable) || outbox_.has_failed()) co_return outbox_.fail(error);
+      if (!may_pass(error) || outbox_.has_failed()) co_return outbox_.fail(error);
     }
     co_await sleep(context_.runtime, kRetryDelay);
   }
@@ -91,6 +103,9 @@ Task<> ChangeFollower::follow_next() {
     co_return co_await await_rest_of_batch();
   if (!restatement) restatement = {.number = followed(), .place = place_};
   while (sender_.cursor().through < restatement->finals_through) co_await sender_.advanced().wait();
+  if (restatement->number > followed())
+    co_await (sender_.options().policy ? leave_out_hidden(*restatement) : leave_out_unchanged(*restatement));
+  if (sender_.options().policy) co_await cover_overtaken(*restatement);
   while (!sent_whole_.empty() && now - sent_whole_.front().first >= kWholePeriod) sent_whole_.pop_front();
 
   // Messages of changes carry their restatement's number, so they cannot overtake each other.
@@ -118,6 +133,7 @@ Task<> ChangeFollower::await_rest_of_batch() {
 }
 
 void ChangeFollower::note_restated(Timestamp end) {
+  note_told({end, end + 1us});
   if (sender_.options().emit != Emit::kChanges)
     sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});
 }
@@ -153,15 +169,11 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
           ? std::max({result_log.covered_after(), unknown_through_, sender_.unsure_through(),
                       cursor.restated < ahead_until_ ? ahead_through_ : kBeginningOfTime})
           : kEndOfTime;
-  // Its options can change while its results stay.
-  const SharedView current = context_.views.find(view_->id());
-  const Duration within = (current ? current : view_)->restate_within();
   const Timestamp wanted_after = start_.chose_beginning ? start_.began_after : kBeginningOfTime;
   for (const ChangedWindows::Stretch& stretch : changed({followed(), next.number}).stretches) {
     if (is_empty(stretch.ends)) continue;
     next.is_bulk |= !stretch.may_remove_rows && stretch.times.begin < stretch.times.end - kBulkTime;
-    const Timestamp horizon =
-        sender_.keeps_copy() ? wanted_after : std::max(stretch.seal - within, wanted_after);
+    const Timestamp horizon = horizon_at(stretch.seal);
     if (!sender_.keeps_copy())
       next.announced.add_windows(intersection(stretch.ends, {.end = horizon + 1us}), view_->windows);
     // No merger knows what has become of saved rows.
@@ -170,10 +182,12 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
     if (cursor.restating == 0) next.finals_through = std::max(next.finals_through, stretch.ends.end - 1us);
   }
   next.to_read.merge(next.altered.within({.end = covered_after + 1us}));
+  next.to_read.merge(emptied_early(next));
   // The mergers may still hold the panes of a saved window that retention has cut into. An erasure changes
   // those, but the window stays as it was saved.
-  const Timestamp whole_from =
-      marks.rollups.of_view(view_->def->plan_id()) != nullptr ? marks.retained_from() : kBeginningOfTime;
+  const Timestamp whole_from = marks.rollups.of_view(view_->def->plan_id()) != nullptr
+                                   ? view_->def->whole_from(marks.retained_from())
+                                   : kBeginningOfTime;
   for (Stamp place = next.place; follows_rows; next.place = place) {
     const SharedRowChanges changes = result_log.next_changes(cursor.restated, place);
     if (!changes || changes->number > next.number) break;
@@ -190,11 +204,160 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
   return next;
 }
 
+// A read may have later changes than its restatement, and passes over a window that those have emptied. The
+// mergers take it that the subscriber has what was read, so their row changes may not remove its rows.
+EndSet ChangeFollower::emptied_early(const Restatement& restatement) const {
+  EndSet emptied;
+  const EndSet altered = in_both(passed_over_, restatement.altered);
+  if (altered.empty()) return emptied;
+  const EndSet reduced = in_both(altered, changed({followed(), restatement.number}).reduced_ends());
+  for (const TimeRange ends : reduced.ranges()) {
+    for (Timestamp end = view_->windows.first_ending_after(ends.begin - 1us).end; end < ends.end;
+         end = view_->windows.first_ending_after(end).end) {
+      if (!sender_.has_empty(end)) emptied.add_windows({end, end + 1us}, view_->windows);
+    }
+  }
+  return emptied;
+}
+
+// Of a change that was made under `seal`, the subscriber is sent the windows that end after this.
+Timestamp ChangeFollower::horizon_at(Timestamp seal) const {
+  const Timestamp wanted_after = start_.chose_beginning ? start_.began_after : kBeginningOfTime;
+  // Its options can change while its results stay.
+  const SharedView current = context_.views.find(view_->id());
+  return sender_.keeps_copy() ? wanted_after
+                              : std::max(seal - (current ? current : view_)->restate_within(), wanted_after);
+}
+
+Task<TouchedWindows> ChangeFollower::find_touched(uint32_t after, uint32_t through) {
+  TouchedWindows found = co_await channel_.touched_windows().find(
+      after, through, sender_.options().policy.value_or(expr::boolean(true)));
+  found.unknown.add({kBeginningOfTime, sender_.cursor().former_rows_through + 1us});
+  co_return found;
+}
+
+// A removal from a view of rows can reach thousands of windows. Each would get an empty message if this node
+// does not know what the subscriber has.
+Task<> ChangeFollower::leave_out_unchanged(Restatement& restatement) {
+  if (!view_->def->is_of_rows()) co_return;
+  const EndSet doubted = restatement.to_read.within({.end = sender_.unknown_through() + 1us});
+  const EndSet reduced = changed({followed(), restatement.number}).reduced_ends();
+  if (slides_in(in_both(doubted, reduced), *view_) <= kNeedlessWindowsMax) co_return;
+  TouchedWindows found = co_await find_touched(followed(), restatement.number);
+  for (const Timestamp end : std::views::keys(restatement.rows))
+    found.touched.add_windows({end, end + 1us}, view_->windows);
+  restatement.to_read = restatement.to_read.without(doubted.without(found.touched).without(found.unknown));
+}
+
+EndSet ChangeFollower::all_waiting() const {
+  EndSet waiting;
+  for (const EndSet& ends : std::views::values(waiting_)) waiting.merge(ends);
+  return waiting;
+}
+
+// Announcing a day puts its windows in doubt, so those count as unknown already.
+Timestamp ChangeFollower::unknown_after(const Restatement& restatement) const {
+  if (!has_windows(restatement.announced)) return sender_.unknown_through();
+  return std::max(sender_.unknown_through(), sender_.as_announced(period_of(restatement.announced)).end);
+}
+
+Task<> ChangeFollower::leave_out_hidden(Restatement& restatement) {
+  tellable_ = in_both(tellable_, all_waiting());
+  for (Timestamp through = sender_.unknown_through();;) {
+    co_await leave_out_hidden(restatement, {.end = through + 1us});
+    const Timestamp doubted_through = unknown_after(restatement);
+    if (doubted_through <= through) co_return;
+    through = doubted_through;
+  }
+}
+
+// A window that is known to be as the subscriber has it sends nothing. Any other window would, so it is left
+// out unless a visible row has changed. Where nobody can tell, whole days are sent again or announced.
+Task<> ChangeFollower::leave_out_hidden(Restatement& restatement, TimeRange unknown) {
+  // The mergers' rows do not lead on from such a window, even if they cover it.
+  restatement.to_read.merge(restatement.altered.within(unknown));
+  std::erase_if(restatement.rows, [&](const auto& rows) { return unknown.contains(rows.first); });
+  EndSet doubted = restatement.to_read.within(unknown);
+  if (doubted.empty() && restatement.announced.empty()) co_return;
+  const TouchedWindows found = co_await find_touched(followed(), restatement.number);
+  tellable_.merge(found.touched);
+  const EndSet untouched = doubted.without(found.touched);
+  restatement.to_read = restatement.to_read.without(untouched);
+  restatement.altered = restatement.altered.without(untouched);
+  restatement.announced =
+      restatement.announced.without(restatement.announced.without(found.touched).without(found.unknown));
+  cover(restatement, in_both(doubted, found.unknown), unknown);
+}
+
+// leave_out_hidden() lets known windows pass, but a later announcement may overtake them while they wait.
+Task<> ChangeFollower::cover_overtaken(Restatement& restatement) {
+  const TimeRange unknown{.end = unknown_after(restatement) + 1us};
+  const EndSet overtaken = all_waiting().within(unknown).without(tellable_);
+  if (!has_windows(overtaken)) co_return;
+  const EndSet unexplained = co_await reconsider(overtaken, restatement.number);
+  cover(restatement, unexplained, unknown);
+}
+
+// Has the days of `unexplained` sent again, or else announced.
+void ChangeFollower::cover(Restatement& restatement, const EndSet& unexplained, TimeRange unknown) {
+  if (!has_windows(unexplained)) return;
+  const TimeRange ends = view_->windows.trimmed(unexplained.hull());
+  const TimeRange days = whole_days({ends.begin - 1us, ends.end - 1us});
+  const Timestamp horizon = horizon_at(channel_.marks().seal());
+  EndSet covering;
+  covering.add_windows(intersection({days.begin + 1us, days.end + 1us}, {horizon + 1us, unknown.end}),
+                       view_->windows);
+  if (slides_in(covering, *view_) > kCoveringWindowsMax) covering = {};
+  restatement.to_read.merge(covering);
+  restatement.covering.merge(covering);
+  restatement.announced.merge(unexplained.without(covering));
+}
+
+// Whether sending the window could tell that hidden rows have changed in it.
+bool ChangeFollower::must_withhold(Timestamp end) const {
+  return sender_.options().policy && end <= sender_.unknown_through() && !tellable_.contains(end);
+}
+
+// For windows that had passed as known. Those with a visible change may come. Returns those of which nobody
+// can tell.
+Task<EndSet> ChangeFollower::reconsider(EndSet ends, uint32_t number) {
+  const TouchedWindows found = co_await find_touched(sender_.cursor().restated, number);
+  tellable_.merge(in_both(ends, found.touched));
+  co_return in_both(ends, found.unknown).without(tellable_);
+}
+
+void ChangeFollower::note_told(TimeRange ends) {
+  if (!sender_.options().policy || sender_.options().emit == Emit::kChanges) return;
+  const Instant now = context_.runtime.now();
+  while (!told_whole_.empty() && now - told_whole_.front().first >= kWholePeriod) told_whole_.pop_front();
+  told_whole_.emplace_back(now, ends);
+}
+
+// Has the restatement planned anew, from its first window.
+void ChangeFollower::start_over() {
+  const uint32_t number = begun_ ? 0 : sender_.cursor().restating;
+  begun_.reset();
+  tellable_ = {};
+  sender_.begin_restatement(0);
+  sender_.begin_restatement(number);
+  throw Error(sqlstate::kUnavailable, "a window has come into doubt while its change was being sent");
+}
+
 void ChangeFollower::leave_waiting(Restatement& restatement) const {
   Waiting changed = waiting_;
-  changed[followed()] = std::exchange(restatement.to_read, {});
+  if (sender_.options().policy) {
+    const EndSet only_announced = restatement.announced.without(tellable_).without(restatement.covering);
+    for (EndSet& ends : std::views::values(changed)) ends = ends.without(only_announced);
+  }
+  changed[followed()].merge(std::exchange(restatement.to_read, {}));
   EndSet lately_sent;
   for (const auto& [sent_at, ends] : sent_whole_) lately_sent.add_windows(ends, view_->windows);
+  // A window that was read for a hidden change would stand out if it came later than the rest of its day.
+  EndSet lately_told;
+  for (const auto& [told_at, ends] : told_whole_) {
+    if (context_.runtime.now() - told_at < kWholePeriod) lately_told.add_windows(ends, view_->windows);
+  }
+  lately_sent = lately_sent.without(restatement.covering.without(lately_told));
   for (const auto& [had, all] : changed) {
     for (TimeRange ends : all.ranges()) {
       while (!is_empty(ends)) {
@@ -217,12 +380,18 @@ Instant ChangeFollower::next_due(const EndSet& ends) const {
 
 Instant ChangeFollower::next_due() const {
   Instant due = Instant::max();
-  for (const auto& [had, ends] : waiting_) due = std::min(due, next_due(ends));
+  for (const auto& [had, ends] : waiting_) {
+    const Instant own = next_due(ends);
+    // Their periods have passed in a round that was given up.
+    if (own == Instant::max()) return Instant::min();
+    due = std::min(due, own);
+  }
   return due;
 }
 
 // In the order of the windows' ends, so that the cursor can say how far it has come.
 Task<> ChangeFollower::send(Restatement restatement) {
+  tellable_.merge(restatement.covering);
   const bool moves_cursor = restatement.completes() > sender_.cursor().restated;
   if (moves_cursor) sender_.begin_restatement(restatement.completes());
   const TimeRange left{std::max(sender_.cursor().restating_through, restatement.sent_through) + 1us,
@@ -241,8 +410,7 @@ Task<> ChangeFollower::send(Restatement restatement) {
   std::erase_if(restatement.rows,
                 [&](const auto& rows) { return !left.contains(rows.first) || to_read.contains(rows.first); });
 
-  if (const EndSet announced = restatement.announced.within(left);
-      !announced.empty() && !is_empty(view_->windows.trimmed(announced.hull()))) {
+  if (const EndSet announced = restatement.announced.within(left); has_windows(announced)) {
     const Timestamp first_sent =
         std::min(to_read.empty() ? kEndOfTime : to_read.ranges().front().begin,
                  restatement.rows.empty() ? kEndOfTime : restatement.rows.begin()->first);
@@ -286,7 +454,9 @@ Task<> ChangeFollower::send_read(EndSet runs, uint32_t number) {
   if (is_empty(view_->windows.trimmed(ends))) co_return;
   EndSet reduced = changed({cursor.restated, number}).reduced_ends();
   reduced.add({kBeginningOfTime + 1us, cursor.former_rows_through + 1us});
-  reduced = reduced.without(reduced.without(runs));
+  // Or the windows that come would tell which have hidden rows.
+  if (sender_.options().policy) reduced.add({kBeginningOfTime + 1us, sender_.unknown_through() + 1us});
+  reduced = in_both(reduced, runs);
   History::Terms terms{number, sender_.sends_rows()};
   if (runs.ranges().size() > 1) terms.only = runs;
   // A saved window has every change from before the cutoff passed it.
@@ -299,12 +469,29 @@ Task<> ChangeFollower::send_read(EndSet runs, uint32_t number) {
   }
   HistoryWalk walk{ends.begin - 1us, ends.end - 1us, terms, Backlog::Lane::kChanges};
   note_read(walk.through);
-  walk.send = [this](SharedWindowVersion window_version) -> Task<> {
+  if (sender_.options().emit == Emit::kChanges) {
+    passed_over_.merge(runs.without(reduced));
+    // The others are read for every change.
+    passed_over_ = passed_over_.within({.begin = channel_.result_log().covered_after() + 1us});
+  }
+  EndSet settled = reduced;  // The subscriber gets these as they are read, even if they are empty.
+  std::optional<EndSet> unexplained;
+  walk.send = [&](SharedWindowVersion window_version) -> Task<> {
     const Timestamp end = window_version->result.window.end;
+    if (must_withhold(end) && !unexplained)
+      unexplained = co_await reconsider(runs.within({.begin = end}), number);
+    if (must_withhold(end)) {
+      if (unexplained->contains(end)) start_over();
+      co_return;
+    }
     const bool is_large = window_version->is_paged() || window_version->result.rows.rows > Event::kRowsMax;
-    const bool was_sent = co_await sender_.send_restated(window_version);
+    const bool was_sent = co_await sender_.send_restated(window_version, [this, end] {
+      if (must_withhold(end)) start_over();
+    });
     note_version(*window_version);
+    settled.add_windows({end, end + 1us}, view_->windows);
     if (begun_) begun_->sent_through = end;
+    if (was_sent) note_told({end, end + 1us});
     if (was_sent && (sender_.options().emit != Emit::kChanges || (is_large && !sender_.has_baseline(end))))
       sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});
   };
@@ -322,6 +509,7 @@ Task<> ChangeFollower::send_read(EndSet runs, uint32_t number) {
     if (period.end > walk.after) co_await sender_.send_changed(period, period.end);
   };
   while (!co_await walk.run(context_.runtime, channel_, outbox_)) co_await outbox_.wait_for_room();
+  passed_over_ = passed_over_.without(settled);
   // A window that comes out unchanged or empty has cost as much, and a meter with a wrong clock changes the
   // same old windows in every restatement.
   if (sender_.options().emit != Emit::kChanges) {
@@ -330,8 +518,14 @@ Task<> ChangeFollower::send_read(EndSet runs, uint32_t number) {
     };
     while (!sent_whole_.empty() && is_within_a_run(sent_whole_.back().second)) sent_whole_.pop_back();
     for (const TimeRange run : runs.ranges()) sent_whole_.emplace_back(context_.runtime.now(), run);
+    const EndSet told = in_both(runs, tellable_);
+    for (const TimeRange run : told.ranges()) note_told(run);
   }
   sender_.restate_through(walk.through);
+}
+
+bool ChangeFollower::has_windows(const EndSet& ends) const {
+  return !ends.empty() && !is_empty(view_->windows.trimmed(ends.hull()));
 }
 
 TimeRange ChangeFollower::period_of(const EndSet& ends) const {

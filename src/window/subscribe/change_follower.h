@@ -52,6 +52,7 @@ class ChangeFollower {
     EndSet announced;                             // They are before restate_within, or a chosen beginning.
     EndSet altered;                               // The others.
     EndSet to_read;
+    EndSet covering;                            // Those of them that come only so that none stands out.
     bool is_bulk = false;                       // Records have been added all over a long time.
     Timestamp sent_through = kBeginningOfTime;  // By a try that failed. The cursor may not have moved.
     Waiting waiting;
@@ -66,12 +67,27 @@ class ChangeFollower {
   Task<> await_rest_of_batch();
   ChangedWindows changed(ChangeSpan span) const;
   std::optional<Restatement> next_restatement() const;
+  EndSet emptied_early(const Restatement& restatement) const;
+  Task<TouchedWindows> find_touched(uint32_t after, uint32_t through);
+  Task<> leave_out_unchanged(Restatement& restatement);
+  Task<> leave_out_hidden(Restatement& restatement);
+  Task<> leave_out_hidden(Restatement& restatement, TimeRange unknown);
+  bool must_withhold(Timestamp end) const;
+  Task<EndSet> reconsider(EndSet ends, uint32_t number);
+  Task<> cover_overtaken(Restatement& restatement);
+  void cover(Restatement& restatement, const EndSet& unexplained, TimeRange unknown);
+  void note_told(TimeRange ends);
+  [[noreturn]] void start_over();
+  EndSet all_waiting() const;
+  Timestamp unknown_after(const Restatement& restatement) const;
+  Timestamp horizon_at(Timestamp seal) const;
   void leave_waiting(Restatement& restatement) const;
   Instant next_due(const EndSet& ends) const;
   Instant next_due() const;
   Task<> send(Restatement restatement);
   Task<> send_rows_before(Timestamp end, Restatement& restatement);
   Task<> send_read(EndSet runs, uint32_t number);
+  bool has_windows(const EndSet& ends) const;
   TimeRange period_of(const EndSet& ends) const;
 
   const Context& context_;
@@ -84,9 +100,13 @@ class ChangeFollower {
   Instant bulk_counts_until_;
   uint32_t followed_ = 0;  // The subscriber has the restatements through this, but for `waiting_`.
   Waiting waiting_;
+  // Under a policy, the windows that may come whole: a visible row has changed, or all of their day comes.
+  EndSet tellable_;
   std::optional<Restatement> begun_;  // If it sends whole windows, and has not ended.
   // When, and which ends, were read to be sent whole. Of the last kWholePeriod.
   std::deque<std::pair<Instant, TimeRange>> sent_whole_;
+  // Under a policy, those of them that do not tell of hidden changes: they came, or were tellable.
+  std::deque<std::pair<Instant, TimeRange>> told_whole_;
   // The subscriber may have had windows that end by this before the mergers sealed them. Their row changes
   // hold for those only after that restatement.
   Timestamp ahead_through_;
@@ -96,6 +116,8 @@ class ChangeFollower {
   Timestamp unknown_through_ = kBeginningOfTime;  // It stands for those that did not fit there.
   // A window that was found empty has no version, so nobody knows which moves have emptied it.
   Timestamp read_through_ = kBeginningOfTime;
+  // These were found empty by a read whose restatement removes nothing there, and so got no message.
+  EndSet passed_over_;
   TaskScope tasks_;
 };
 

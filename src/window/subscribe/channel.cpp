@@ -18,6 +18,10 @@ constexpr Duration kErasureCheck = 1s;
 constexpr Duration kHistoryKeptFor = 5s;
 // Mergers keep the finals of the last seconds, which span this much event time while a backlog drains.
 constexpr Duration kResumedSpanMax = 10min;
+// A final that is this near is waited for, since it could not overtake a large revision on its way out.
+constexpr Duration kFinalAwaitedFor = 5s;
+// A revision's JSON is made all at once, and takes about this many times as much as its rows.
+constexpr size_t kRenderedPerRowByte = 3;
 
 Task<std::optional<Timestamp>> find_records_end(const Context& context,
                                                 std::pair<partition::TableId, Timestamp> before) {
@@ -52,22 +56,29 @@ Channel::Channel(const Context& context, SharedView view, std::shared_ptr<ShardC
   if (cursor && marks.restatements.losses_after(cursor->restated).empty() &&
       cursor->through >= before - kResumedSpanMax)
     before = std::min(before, cursor->through);
+  delivered_ = before;
   const uint32_t restated = marks.restatements_done();
   outlet_ = combiner_->log_set().follow({}, {view_->id(), before, restated, last_loss(restated, marks)},
                                         Instant::max());
   tasks_.spawn(follow_log());
   tasks_.spawn(follow_clock());
-  if (!view_->has_panes()) tasks_.spawn(revise_here());
+  tasks_.spawn(view_->has_panes() ? fetch_revisions() : revise_here());
 }
 
-std::shared_ptr<Channel> Channel::join(std::shared_ptr<Channel> channel, Emit emit) {
-  channel->count(1, emit);
-  return {on_release([channel, emit] { channel->count(-1, emit); }), channel.get()};
+std::shared_ptr<Channel> Channel::join(std::shared_ptr<Channel> channel, Emit emit, Place place) {
+  const auto entry = channel->places_.insert(channel->places_.end(), std::move(place));
+  ++channel->subscribers_[emit];
+  channel->note_audience();
+  const auto leave = [channel, emit, entry] {
+    channel->places_.erase(entry);
+    --channel->subscribers_[emit];
+    channel->note_audience();
+  };
+  return {on_release(leave), channel.get()};
 }
 
-void Channel::count(int subscribers, Emit emit) {
-  subscribers_[emit] += subscribers;
-  Seen seen{.view = view_->id(), .wants_changes = subscribers_[Emit::kChanges] > 0};
+void Channel::note_audience() {
+  Seen seen{.view = view_->id(), .through = delivered_, .wants_changes = subscribers_[Emit::kChanges] > 0};
   for (const int some : std::views::values(subscribers_)) seen.subscribers += some;
   if (subscribers_[Emit::kAll] > 0) seen.provisional.emplace();
   combiner_->log_set().follow({}, seen, seen.subscribers > 0 ? Instant::max() : context_.runtime.now());
@@ -91,6 +102,14 @@ Task<> Channel::follow_clock() {
 
 void Channel::tick() {
   const Instant now = context_.runtime.now();
+  delivered_ = result_log().through();
+  for (const Place& place : places_) {
+    // One that reads old history would have the mergers keep their panes for long, and in vain.
+    if (const Timestamp through = place(); through >= result_log().through() - kAwaitedSpanMax)
+      delivered_ = std::min(delivered_, through);
+  }
+  note_audience();
+  std::erase_if(pages_, [](const auto& pages) { return pages.second.expired(); });
   std::erase_if(renderers_, [](const auto& renderer) { return renderer.second.expired(); });
   for (const auto& [key, renderer] : renderers_) renderer.lock()->tick();
   for (auto& [history, used_at] : histories_) used_at = history.use_count() > 1 ? now : used_at;
@@ -119,6 +138,57 @@ std::shared_ptr<Renderer> Channel::renderer(Backlog& backlog, const SharedView& 
   std::shared_ptr<Renderer> renderer = known.lock();
   if (!renderer) known = renderer = std::make_shared<Renderer>(context_, backlog, view, filter);
   return renderer;
+}
+
+std::shared_ptr<SharedPages> Channel::pages(const SharedWindowVersion& window_version, size_t row,
+                                            Priority priority) {
+  std::weak_ptr<SharedPages>& known = pages_[window_version.get()];
+  std::shared_ptr<SharedPages> pages = known.lock();
+  if (pages && pages->can_go_on_from(row)) return pages;
+  ++context_.runtime.metrics()["window_page_reads_total"];
+  known = pages = std::make_shared<SharedPages>(context_, view_, window_version, priority,
+                                                places_.size() > 1 ? context_.memory->limit_bytes / 8 : 0);
+  return pages;
+}
+
+// A revision that comes in pages is fetched whole, and is then like any other.
+Task<> Channel::fetch_revisions() {
+  while (true) {
+    while (!outlet_->paged_revision) co_await changed().wait();
+    const Timestamp through = result_log().through();
+    if (view_->windows.first_ending_after(std::max(through, kUsableTime.begin)).end <=
+        marks().seal() + kFinalAwaitedFor) {
+      const Instant deadline = context_.runtime.now() + kFinalAwaitedFor;
+      while (result_log().through() == through && co_await changed().wait_until(deadline)) continue;
+    }
+    try {
+      if (SharedWindowVersion paged = std::exchange(outlet_->paged_revision, nullptr))
+        co_await fetch_revision(std::move(paged));
+    } catch (const Error& error) {
+      note_if_unexpected(context_.runtime.metrics(), error,
+                         {sqlstate::kUndefinedTable, sqlstate::kUnavailable, sqlstate::kOutOfMemory});
+      ++context_.runtime.metrics()["window_revisions_paused_total"];
+    }
+  }
+}
+
+Task<> Channel::fetch_revision(SharedWindowVersion paged) {
+  const Timestamp end = paged->result.window.end;
+  const auto standing = [&] {
+    const auto found = result_log().provisional().find(end);
+    return std::pair(result_log().last_loss(),
+                     found == result_log().provisional().end() ? nullptr : found->second);
+  };
+  if (end <= result_log().through()) co_return;
+  const auto before = standing();
+  const auto whole = std::make_shared<WindowVersion>(
+      co_await PageReader(context_, view_, paged, Priority::kRevision).whole(), paged->basis);
+  if (!context_.memory->has_room_for((1 + kRenderedPerRowByte) * whole->memory_bytes()))
+    throw too_large(*view_);
+  // It must not replace what has come meanwhile, nor show what has been erased.
+  if (standing() == before && paged->basis.restated >= last_erasure(marks()) &&
+      end >= result_log().revised_from())
+    combiner_->revise(*outlet_, whole);
 }
 
 // A view that has no panes has no merger to revise it.
@@ -200,13 +270,13 @@ std::shared_ptr<ShardCombiner> Channels::combiner(partition::TableId table, Shar
 }
 
 std::shared_ptr<Channel> Channels::join(const SharedView& view, Emit emit, const partition::ClockState& marks,
-                                        const std::optional<Cursor>& cursor) {
+                                        const std::optional<Cursor>& cursor, Channel::Place place) {
   std::shared_ptr<Channel> channel = channels_[view->id()].lock();
   if (!channel)
     channel = std::make_shared<Channel>(
         context_, view, combiner(view->table(), ShardCombiner::For::kThisNode), marks, cursor);
   channels_[view->id()] = channel;
-  return Channel::join(std::move(channel), emit);
+  return Channel::join(std::move(channel), emit, std::move(place));
 }
 
 Task<> Channels::beat() {

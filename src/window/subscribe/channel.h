@@ -4,17 +4,22 @@
 #include "window/merging/shard_combiner.h"
 #include "window/subscribe/history.h"
 #include "window/subscribe/renderer.h"
+#include "window/subscribe/shared_pages.h"
+#include "window/subscribe/touched_windows.h"
 
 namespace millrace::window {
 
 class Channel {
  public:
+  // The end of the last final that a subscriber has been sent, or kEndOfTime if it has stopped reading.
+  using Place = std::function<Timestamp()>;
+
   // It starts with the newest window that `marks` closes, or at a recent `cursor`.
   Channel(const Context& context, SharedView view, std::shared_ptr<ShardCombiner> combiner,
           const partition::ClockState& marks, const std::optional<Cursor>& cursor);
 
   // The caller counts as a subscriber for as long as it keeps the result.
-  static std::shared_ptr<Channel> join(std::shared_ptr<Channel> channel, Emit emit);
+  static std::shared_ptr<Channel> join(std::shared_ptr<Channel> channel, Emit emit, Place place);
 
   const ResultLog& result_log() const { return outlet_->result_log; }
   // The groups that results are waiting for.
@@ -27,6 +32,7 @@ class Channel {
   // Notified when either has a new restatement.
   Signal& restated() { return restated_; }
   Readers::Use& use() { return *use_; }
+  TouchedWindowFinder& touched_windows() { return touched_windows_; }
   // Call every second or two.
   void tick();
 
@@ -35,9 +41,14 @@ class Channel {
   // `view` is this one, under the name by which the subscriber knows it.
   std::shared_ptr<Renderer> renderer(Backlog& backlog, const SharedView& view,
                                      const std::optional<expr::Expr>& filter);
+  // Pages of a closed window that can go on from `row`.
+  std::shared_ptr<SharedPages> pages(const SharedWindowVersion& window_version, size_t row,
+                                     Priority priority);
 
  private:
-  void count(int subscribers, Emit emit);
+  void note_audience();
+  Task<> fetch_revisions();
+  Task<> fetch_revision(SharedWindowVersion paged);
   Task<> follow_log();
   Task<> follow_clock();
   Task<> revise_here();
@@ -50,7 +61,11 @@ class Channel {
   Signal restated_;
   std::shared_ptr<const Subtotals> subtotals_;
   std::shared_ptr<Readers::Use> use_;
+  TouchedWindowFinder touched_windows_{context_, view_};
   std::map<Emit, int> subscribers_;
+  std::list<Place> places_;
+  Timestamp delivered_;  // The earliest of those that counts, as of the last tick.
+  std::map<const WindowVersion*, std::weak_ptr<SharedPages>> pages_;
   std::vector<std::pair<std::shared_ptr<History>, Instant>> histories_;  // With when each was last in use.
   std::map<std::pair<std::string, std::optional<expr::Expr>>, std::weak_ptr<Renderer>> renderers_;
   TaskScope tasks_;
@@ -63,7 +78,7 @@ class Channels {
   ~Channels();
 
   std::shared_ptr<Channel> join(const SharedView& view, Emit emit, const partition::ClockState& marks,
-                                const std::optional<Cursor>& cursor);
+                                const std::optional<Cursor>& cursor, Channel::Place place);
   std::shared_ptr<ShardCombiner> combiner(partition::TableId table, ShardCombiner::For audience);
   // The end of the newest record before `time`, if there is one and every partition can tell.
   Task<std::optional<Timestamp>> records_end(partition::TableId table, Timestamp time) {

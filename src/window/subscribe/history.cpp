@@ -20,7 +20,7 @@ History::History(const Context& context, const SharedView& view, Timestamp after
       charge_(context) {
   ++context.runtime.metrics()["window_history_reads_total"];
   // A record can be late for a stacked view's source, and in time for its own first final.
-  reader_->require({through, terms.restated, terms.takes_rows, view->is_stacked(), terms.sends_after});
+  reader_->require({through, terms.restated, terms.takes_rows, view->is_stacked(), terms.sends_after, true});
   reader_->use(std::move(subtotals));
   reader_->include_empty(terms.including_empty);
   if (!terms.only.empty()) reader_->keep_to(terms.only);

@@ -31,7 +31,8 @@ Task<> withdraw_after(Timestamp watermark, const Context& context, const View& v
   const Windows& windows = view.windows;
   // Those that retention has cut into cannot, so they stay as they were sent.
   const partition::ClockState marks = (co_await latest_clock_reading(context, view.table())).marks;
-  if (const Timestamp cut = std::max(marks.cutoff, marks.expiring_before); cut > kUsableTime.begin)
+  if (const Timestamp cut = view.def->whole_from(std::max(marks.cutoff, marks.expiring_before));
+      cut > kUsableTime.begin)
     watermark = std::max(watermark, windows.last_starting_by(cut - 1us).end);
   const Timestamp through = sender.cursor().through;
   if (from >= through || through <= watermark) co_return;

@@ -8,10 +8,13 @@ namespace {
 constexpr size_t kEventsMax = 256;
 constexpr size_t kRowsMax = 1 << 15;
 constexpr size_t kPagesAtOnce = 16;
+// The event loop writes or encodes what is taken in one go.
+constexpr size_t kTakenBytesMax = size_t{4} << 20;
 
 size_t rows_of(const Event& event) { return event.rows.rows + event.removed.rows; }
 size_t bytes_of(const Event& event) {
-  return event.json.size() + event.rows.memory_bytes() + event.removed.memory_bytes();
+  return event.json.size() + event.json_head.blocks.size() + event.rows.memory_bytes() +
+         event.removed.memory_bytes();
 }
 
 Error short_of_memory() {
@@ -19,7 +22,22 @@ Error short_of_memory() {
           "the subscriber stopped reading while the node was short of memory: resume from its last cursor"};
 }
 
+// The events exist nowhere else, so the subscription ends.
+Bytes read_page(const Spool& spool, size_t page) {
+  try {
+    return spool.read(page);
+  } catch (const Error& error) {
+    throw as_resumable(error);
+  }
+}
+
 }  // namespace
+
+Error as_resumable(const Error& error) {
+  if (!error.is(sqlstate::kIo)) return error;
+  return {sqlstate::kUnavailable,
+          "the node's disk has lost unread messages ({}): resume from the last cursor", error.message()};
+}
 
 Outbox::Outbox(Runtime& runtime, Backlog& backlog, ReadingTest is_reading)
     : runtime_(runtime),
@@ -91,6 +109,7 @@ Task<> Outbox::add(Task<SharedSpool> events, ViewPtr view) {
     throw;
   }
   if (error_) co_return;
+  ++runtime_.metrics()["window_deliveries_spooled_total"];
   account_.set_spooled(spool->bytes());
   queue_.emplace_back(Spooled{std::move(spool), std::move(view)});
   filled_.notify();
@@ -110,13 +129,16 @@ Task<std::vector<EventPtr>> Outbox::take() {
   while (queue_.empty() && !error_) co_await filled_.wait();
   // All that share a rendering get it at the same moment.
   co_await backlog_.pacer().wait(rows_ > 0 || has_spool_ ? Pacer::For::kResults : Pacer::For::kNotices,
-                                 events_bytes_);
+                                 std::min(events_bytes_, kTakenBytesMax));
   if (queue_.empty()) throw Error(*error_);
   std::vector<EventPtr> events;
-  for (; !queue_.empty() && std::holds_alternative<EventPtr>(queue_.front()); queue_.pop_front()) {
+  for (size_t bytes = 0;
+       bytes < kTakenBytesMax && !queue_.empty() && std::holds_alternative<EventPtr>(queue_.front());
+       queue_.pop_front()) {
     const Event& event = *events.emplace_back(std::get<EventPtr>(std::move(queue_.front())));
     rows_ -= rows_of(event);
     events_bytes_ -= bytes_of(event);
+    bytes += bytes_of(event);
   }
   removed_ += events.size();
   if (events.empty()) events = co_await take_spooled();
@@ -134,7 +156,7 @@ Task<std::vector<EventPtr>> Outbox::take_spooled() {
   std::vector<EventPtr> events = co_await offload(runtime_, Priority::kPane, [spooled, count] {
     std::vector<EventPtr> events;
     for (size_t page = spooled.next; page < spooled.next + count; ++page) {
-      auto event = from_bytes<Event>(spooled.spool->read(page));
+      auto event = from_bytes<Event>(read_page(*spooled.spool, page), newest_layout());
       event.view = spooled.view;
       events.push_back(std::make_shared<Event>(std::move(event)));
     }

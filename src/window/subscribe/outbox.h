@@ -9,6 +9,9 @@
 
 namespace millrace::window {
 
+// Gives an error of the node's disk the code that tells a subscriber to resume. Any other stays as it is.
+Error as_resumable(const Error& error);
+
 class Outbox {
  public:
   Outbox(Runtime& runtime, Backlog& backlog, ReadingTest is_reading);

@@ -16,6 +16,8 @@ namespace {
 constexpr uint32_t kNoRow = expr::GroupTable::kNoGroup;
 
 constexpr size_t kRowBytesExpectedMax = 512;
+// Less saves hardly a packet.
+constexpr size_t kDeflatedBytesMin = 2048;
 
 bool have_same_slots(const Column& a, const Column& b) {
   const bool same_strings = a.strings.offsets == b.strings.offsets && a.strings.chars == b.strings.chars;
@@ -138,6 +140,12 @@ class JsonLine {
     if (event.restatement) format::print_integer(field("restatement"), *event.restatement);
   }
 
+  // The line goes on from there.
+  format::Deflated deflate_if_long() {
+    return out_.size() < kDeflatedBytesMin ? format::Deflated()
+                                           : format::deflated(std::exchange(out_, {}).view());
+  }
+
   Bytes finish() {
     out_.append("}\n");
     return out_.share();
@@ -147,7 +155,7 @@ class JsonLine {
   Buffer out_;
 };
 
-Bytes window_json(const View& view, const Event& event, const Batch& replaced) {
+void add_json(const View& view, Event& event, const Batch& replaced, bool deflates) {
   JsonLine line("window", event);
   line.time("window_start", event.window.begin);
   line.time("window_end", event.window.end);
@@ -158,11 +166,12 @@ Bytes window_json(const View& view, const Event& event, const Batch& replaced) {
   line.rows("rows", view.json, event.rows);
   line.rows("removed", view.json, event.removed);
   if (replaced.rows > 0) line.rows("replaced", view.json, replaced);
+  if (deflates) event.json_head = line.deflate_if_long();
   line.texts("missing_feeds", event.missing_feeds);
   if (event.error) line.field("error").append(json_of(*event.error));
   line.field("more").append(event.more ? "true" : "false");
   if (!event.more) line.text("cursor", event.cursor);
-  return line.finish();
+  event.json = line.finish();
 }
 
 Batch part_of(const Batch& batch, size_t first, size_t count) {
@@ -255,7 +264,7 @@ bool tells_anything(const Delivery& delivery, const WindowResult& result, const 
 // The first event has up to `count` rows. `take` is given each, and says how many the next may have. Returns
 // the digest.
 uint64_t make_events(const View& view, const std::optional<expr::Evaluator>& filter, Delivery delivery,
-                     size_t count, const std::function<size_t(Event)>& take) {
+                     size_t count, const std::function<size_t(Draft)>& take) {
   if (!delivery.changes.empty()) {
     const WindowChange sum = sum_of(delivery.changes, filter);
     delivery.window_version = sum.after;
@@ -276,6 +285,7 @@ uint64_t make_events(const View& view, const std::optional<expr::Evaluator>& fil
   const uint64_t digest = is_closed(result.status) ? digest_of_passing(view, result) : 0;
   const bool whole = is_closed(result.status) && (!delivery.previous || result.error);
   if (digest == delivery.known_digest) return digest;
+  if (delivery.notes_failure && whole && result.error) delivery.cursor.note_failure(result.window.end);
   const Changes changes = delivery.previous && !whole
                               ? changes_between(view, passing(delivery.previous->result, filter), result)
                               : Changes{result.rows};
@@ -295,10 +305,13 @@ uint64_t make_events(const View& view, const std::optional<expr::Evaluator>& fil
                 .more = (delivery.more && !result.error) || first + count < rows,
                 .error = result.error};
     if (!event.more) event.cursor = delivery.cursor.to_string();
-    if (delivery.json) event.json = window_json(view, event, part_of(changes.replaced, first, count));
-    first += std::exchange(count, take(std::move(event)));
+    first += std::exchange(count, take({std::move(event), part_of(changes.replaced, first, count)}));
   }
   return digest;
+}
+
+Event finished(const View& view, Draft draft, const Delivery& delivery) {
+  return delivery.json ? with_json(view, std::move(draft), delivery.deflates) : std::move(draft.event);
 }
 
 }  // namespace
@@ -308,21 +321,38 @@ uint64_t digest_of(const View& view, const std::optional<expr::Evaluator>& filte
   return digest_of_passing(view, passing(result, filter));
 }
 
-Rendered render(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery) {
-  Rendered rendered;
-  rendered.digest = make_events(view, filter, delivery, Event::kRowsMax, [&](Event event) {
-    rendered.events.push_back(std::make_shared<Event>(std::move(event)));
+Drafts draft(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery) {
+  Drafts drafts;
+  drafts.digest = make_events(view, filter, delivery, Event::kRowsMax, [&](Draft one) {
+    drafts.events.push_back(std::move(one));
     return Event::kRowsMax;
   });
+  return drafts;
+}
+
+Event with_json(const View& view, Draft draft, bool deflates) {
+  add_json(view, draft.event, draft.replaced, deflates);
+  return std::move(draft.event);
+}
+
+Rendered render(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery) {
+  Drafts drafts = draft(view, filter, delivery);
+  Rendered rendered{.digest = drafts.digest};
+  for (Draft& one : drafts.events)
+    rendered.events.push_back(std::make_shared<Event>(finished(view, std::move(one), delivery)));
   return rendered;
 }
 
 void render(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery,
             Spool& spool) {
   constexpr size_t kFirstRows = 16;
-  make_events(view, filter, delivery, kFirstRows, [&](Event event) {
+  make_events(view, filter, delivery, kFirstRows, [&](Draft one) {
+    Event event = finished(view, std::move(one), delivery);
     event.view = nullptr;
-    const Bytes page = to_bytes(event);
+    Buffer bytes;
+    bytes.set_layout(newest_layout());  // Only this process reads it.
+    encode(bytes, event);
+    const Bytes page = bytes.share();
     spool.add(page);
     const size_t rows = std::max(event.rows.rows, event.removed.rows);
     const size_t slots =

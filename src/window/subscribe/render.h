@@ -25,6 +25,8 @@ struct Delivery {
   // All that the subscriber has, if it may be ahead of `previous`. No group is removed that this lacks.
   SharedWindowVersion had;
 
+  bool deflates = false;       // As in SubscribeRequest.
+  bool notes_failure = false;  // In the cursor, if the window is closed and has failed.
   bool is_spooled = false;
 
   bool operator==(const Delivery&) const = default;
@@ -37,13 +39,27 @@ struct Rendered {
 
 // Tells versions of a window apart by their error, or by their rows that pass the filter. It is zero for no
 // rows, and those of a window's pages add up to the window's. Not for the event loop, and neither is
-// render().
+// render(), unless there are no rows.
 uint64_t digest_of(const View& view, const std::optional<expr::Evaluator>& filter,
                    const WindowResult& result);
 
 Rendered render(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery);
 
-// The same rows in small events, each a page of `spool`. They lack their view.
+// The same in two steps, so that several workers can share the second, which makes the JSON.
+struct Draft {
+  Event event;
+  Batch replaced;  // What its rows were, if they do not show their groups.
+};
+
+struct Drafts {
+  std::vector<Draft> events;
+  uint64_t digest = 0;
+};
+
+Drafts draft(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery);
+Event with_json(const View& view, Draft draft, bool deflates);
+
+// The same rows in small events, each a page of `spool`. They lack their view, and have the newest layout.
 void render(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery,
             Spool& spool);
 

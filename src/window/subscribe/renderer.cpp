@@ -7,6 +7,16 @@ namespace {
 
 constexpr Duration kRenderingsKeptFor = 2s;
 constexpr size_t kRenderingsMax = 64;
+// A few milliseconds of work, so that other views' finals come between a large one's jobs.
+constexpr size_t kEventsPerJob = 4;
+// More than there are workers, or those would wait for the event loop after each.
+constexpr size_t kJobsPerWorker = 4;
+
+// One change can bring thousands of these, and on a busy node each job waits for a processor twice.
+bool is_empty_restatement(const Delivery& delivery) {
+  return delivery.is_restated && delivery.window_version->result.rows.rows == 0 && !delivery.previous &&
+         delivery.changes.empty() && !delivery.deflates;
+}
 
 }  // namespace
 
@@ -19,6 +29,7 @@ Renderer::Renderer(const Context& context, Backlog& backlog, SharedView view,
       filter_(filter) {}
 
 Task<Rendered> Renderer::events_for(Delivery delivery, Priority priority) {
+  if (is_empty_restatement(delivery)) co_return render(*view_, filter_, delivery);
   co_return (co_await rendering_of(std::move(delivery), priority))->rendered;
 }
 
@@ -40,10 +51,12 @@ Task<std::shared_ptr<Renderer::Rendering>> Renderer::rendering_of(Delivery deliv
                              ? found->rendering
                              : std::make_shared<Rendering>(delivery, runtime_.now(), Signal(runtime_));
   if (found == renderings_.end()) {
-    if (weak_from_this().use_count() > 1 && !delivery.more) renderings_.push_back({rendering});
+    if (weak_from_this().use_count() > 1) renderings_.push_back({rendering});
     if (renderings_.size() > kRenderingsMax) renderings_.pop_front();
     ++runtime_.metrics()["window_renderings_total"];
     tasks_.spawn(run(rendering, priority));
+  } else if (delivery.more && ++found->takers >= weak_from_this().use_count()) {
+    renderings_.erase(found);  // A window's pages would push out all other renderings.
   }
   if (!rendering->is_done) co_await rendering->done.wait();
   co_return rendering;
@@ -62,6 +75,9 @@ Task<> Renderer::run(std::shared_ptr<Rendering> rendering, Priority priority) {
     } catch (const Error& error) {
       rendering->spool = std::unexpected(error);
     }
+  } else if (rendering->delivery.json &&
+             rendering->delivery.window_version->result.rows.rows > kEventsPerJob * Event::kRowsMax) {
+    rendering->rendered = co_await render_in_parallel(rendering->delivery, priority);
   } else {
     rendering->rendered = co_await offload_stoppable(
         runtime_, priority, [view = view_, filter = filter_, delivery = rendering->delivery] {
@@ -71,6 +87,30 @@ Task<> Renderer::run(std::shared_ptr<Rendering> rendering, Priority priority) {
   rendering->is_done = true;
   count(rendering);
   rendering->done.notify();
+}
+
+Task<Rendered> Renderer::render_in_parallel(Delivery delivery, Priority priority) {
+  const Drafts drafts = co_await offload_stoppable(
+      runtime_, priority,
+      [view = view_, filter = filter_, delivery] { return draft(*view, filter, delivery); });
+  Rendered rendered{std::vector<EventPtr>(drafts.events.size()), drafts.digest};
+  const auto print = [&](size_t job) -> Task<> {
+    const auto rest = std::span(drafts.events).subspan(job * kEventsPerJob);
+    std::vector<Draft> some(rest.begin(),
+                            rest.begin() + std::min<ptrdiff_t>(std::ssize(rest), kEventsPerJob));
+    const std::vector<EventPtr> events = co_await offload(
+        runtime_, priority, [view = view_, some = std::move(some), deflates = delivery.deflates] {
+          std::vector<EventPtr> events;
+          events.reserve(some.size());
+          for (const Draft& one : some)
+            events.push_back(std::make_shared<Event>(with_json(*view, one, deflates)));
+          return events;
+        });
+    std::ranges::copy(events, &rendered.events[job * kEventsPerJob]);
+  };
+  co_await for_each_index(runtime_, (drafts.events.size() + kEventsPerJob - 1) / kEventsPerJob,
+                          kJobsPerWorker * runtime_.worker_count(), print);
+  co_return rendered;
 }
 
 void Renderer::count(const std::shared_ptr<Rendering>& rendering) {

@@ -36,10 +36,12 @@ class Renderer : public std::enable_shared_from_this<Renderer> {
   struct Kept {
     std::shared_ptr<Rendering> rendering;
     std::shared_ptr<void> counted;  // Once it is done.
+    int64_t takers = 1;
   };
 
   Task<std::shared_ptr<Rendering>> rendering_of(Delivery delivery, Priority priority);
   Task<> run(std::shared_ptr<Rendering> rendering, Priority priority);
+  Task<Rendered> render_in_parallel(Delivery delivery, Priority priority);
   void count(const std::shared_ptr<Rendering>& rendering);
 
   Runtime& runtime_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "window/definition/end_set.h"
+#include "window/subscribe/paged_window.h"
 
 namespace millrace::window {
 namespace {
@@ -26,6 +27,10 @@ SentWindow::State state_after(bool has_failed) {
 
 }  // namespace
 
+TimeRange whole_days(TimeRange times) {
+  return {std::max(floor_to(times.begin, 24h), kBeginningOfTime), floor_to(times.end - 1us, 24h) + 24h};
+}
+
 Sender::Sender(const Context& context, Outbox& outbox, Options options)
     : context_(context),
       outbox_(outbox),
@@ -38,6 +43,7 @@ void Sender::begin(SharedView view, Channel& channel, Cursor cursor, Timestamp r
                    bool is_resumed) {
   view_ = std::move(view);
   clock_ = context_.partitions.clock(view_->table());
+  channel_ = &channel;
   renderer_ = channel.renderer(outbox_.backlog(), view_, options_.filter);
   cursor_ = cursor;
   cursor_.replacement = view_->def->replacement;
@@ -64,12 +70,16 @@ Task<Turns::Turn> Sender::take_turn() {
 Delivery Sender::delivery_of(SharedWindowVersion window_version, uint32_t revision,
                              const Cursor& next) const {
   Delivery delivery{std::move(window_version), nullptr, revision, as_given(next), options_.json};
+  delivery.deflates = options_.deflates;
+  delivery.notes_failure = options_.policy.has_value();
   if (options_.emit == Emit::kChanges) delivery.restatement = restatement_;
   return delivery;
 }
 
 Cursor Sender::as_given(Cursor cursor) const {
   cursor.cluster = context_.catalog.state()->cluster;
+  // It may be the end of a window in which only hidden rows have changed.
+  if (options_.policy) cursor.restating_through = kBeginningOfTime;
   // A reading that is behind the cursor may have missed a resumption too.
   const partition::ClockState& marks = clock_->reading().marks;
   const bool is_covered = cursor.through <= marks.seal() &&
@@ -167,7 +177,7 @@ TimeRange Sender::emptied_in_bulk(TimeRange ends) const {
   return intersection(ends, {keeps_copy() ? first_copied() : kEndOfTime, sent_even_if_empty(ends).begin});
 }
 
-Task<bool> Sender::send_restated(SharedWindowVersion window_version) {
+Task<bool> Sender::send_restated(SharedWindowVersion window_version, std::function<void()> check) {
   const Timestamp end = window_version->result.window.end;
   if (options_.before_change) co_await options_.before_change(end);
   bool differs = true;
@@ -177,6 +187,7 @@ Task<bool> Sender::send_restated(SharedWindowVersion window_version) {
   }
   if (differs) {
     const Turns::Turn turn = co_await take_turn();
+    if (check) check();
     const SentWindow had = sent_.find(end);  // Only now, since a notice may have come meanwhile.
     Delivery delivery = delivery_of(window_version, had.revision + 1, after_restated(end));
     delivery.is_restated = true;
@@ -239,9 +250,17 @@ Task<bool> Sender::send_rows(std::vector<WindowChange> changes) {
   co_return true;
 }
 
+TimeRange Sender::as_announced(TimeRange period) const {
+  if (!options_.policy) return period;
+  const Duration lag = view_->plan.window.lag();
+  const TimeRange days = whole_days({period.begin - lag, period.end - lag});
+  return {days.begin + lag, std::min(days.end + lag, std::max(period.end, cursor_.through))};
+}
+
 Task<> Sender::send_changed(TimeRange period, Timestamp restating_through) {
   const Turns::Turn turn = co_await take_turn();
   restate_through(restating_through);
+  period = as_announced(period);
   sent_.doubt({period.begin + 1us, period.end + 1us});
   if (period.end > kYearOne) period.begin = std::max(period.begin, kYearOne + view_->plan.window.lag());
   notify({.type = Event::Type::kChanged, .window = period});
@@ -282,15 +301,16 @@ void Sender::notify(Event event) {
 // The caller has the turn. False if there was nothing to tell.
 Task<bool> Sender::send_closed(Delivery delivery, Priority priority, bool more_follows) {
   const SharedWindowVersion window_version = delivery.window_version;
-  const Posted posted =
-      co_await (window_version->is_paged() ? post_pages(delivery) : post(delivery, priority, more_follows));
+  const Posted posted = co_await (window_version->is_paged() ? post_pages(delivery, priority)
+                                                             : post(delivery, priority, more_follows));
   if (posted.reach == Posted::Reach::kNothing) co_return false;
   SentWindow sent{.end = window_version->result.window.end,
                   .revision = delivery.revision,
-                  .state = state_after(posted.has_failed),
+                  .state = state_after(posted.has_failed || posted.is_in_doubt),
                   .digest = posted.digest,
                   .was_compared = delivery.previous != nullptr};
-  if (sends_rows() && !posted.has_failed) sent.baseline = outbox_.backlog().baselines().keep(window_version);
+  if (sends_rows() && sent.state == SentWindow::State::kSent)
+    sent.baseline = outbox_.backlog().baselines().keep(window_version);
   sent_.note(std::move(sent));
   co_return true;
 }
@@ -302,30 +322,44 @@ Task<uint64_t> Sender::digest_of_pages(SharedWindowVersion window_version) {
   co_return digest;
 }
 
-Task<Sender::Posted> Sender::post_pages(Delivery delivery) {
+Task<Sender::Posted> Sender::post_pages(Delivery delivery, Priority priority) {
+  const Timestamp end = delivery.window_version->result.window.end;
+  const Required required{end,
+                          std::max(restatement_, delivery.window_version->basis.restated),
+                          sends_rows(),
+                          false,
+                          cursor_.restated,
+                          true};
+  PagedWindow pages(context_, *channel_, view_, delivery.window_version, priority, required);
   Posted all;
   try {
-    for (PageReader pages(context_, view_, delivery.window_version);
-         pages.has_more() && all.reach != Posted::Reach::kEnd;) {
+    for (delivery.more = true; delivery.more && all.reach != Posted::Reach::kEnd;) {
       co_await outbox_.wait_for_room();
-      delivery.window_version = std::make_shared<WindowVersion>(co_await pages.next());
-      delivery.more = pages.has_more();
-      const Posted page = co_await post(delivery, Priority::kScan);
+      const SharedPages::Part part = co_await pages.next();
+      delivery.window_version = part.rows;
+      delivery.more = part.more;
+      const Posted page = co_await post(delivery, priority);
       if (page.reach == Posted::Reach::kNothing) continue;
       all = {page.reach, page.has_failed, all.digest + page.digest};
       is_within_window_ = page.reach == Posted::Reach::kPart;
     }
   } catch (const Error& error) {
     // A window that has been begun cannot be begun again, nor followed by another.
-    if (is_within_window_) outbox_.fail(error);
+    if (is_within_window_) outbox_.fail(as_resumable(error));
     throw;
   }
+  // No merger has given out that version, so no row changes lead on from it.
+  if (pages.was_read_again()) sent_.doubt({end, end + 1us});
+  all.is_in_doubt = pages.was_read_again();
   co_return all;
 }
 
 // Events for which other subscribers have left no memory wait on disk.
 Task<Sender::Posted> Sender::post(Delivery delivery, Priority priority, bool more_follows) {
   const bool is_for_all = priority != Priority::kScan && !options_.filter;
+  const Timestamp through = delivery.cursor.through;
+  // It would keep subscribers from sharing, and is shown only if a filter's error ends the window here.
+  if (delivery.more && !options_.filter) delivery.cursor = {};
   Posted posted;
   for (Turns::Turn with_memory;;) {
     auto [events, digest] = co_await renderer_->events_for(delivery, priority);
@@ -350,15 +384,19 @@ Task<Sender::Posted> Sender::post(Delivery delivery, Priority priority, bool mor
     }
     with_memory = co_await outbox_.backlog().wait_for_memory();
   }
-  given_through_ = delivery.cursor.through;
+  if (const WindowResult& result = delivery.window_version->result;
+      posted.has_failed && delivery.notes_failure && is_closed(result.status))
+    cursor_.note_failure(result.window.end);
+  given_through_ = through;
   earliest_end_ = std::min(earliest_end_, delivery.window_version->result.window.end);
   co_return posted;
 }
 
-Task<bool> Sender::send_revision(const ResultLog& result_log, uint32_t last_erasure) {
+Task<bool> Sender::send_revision(const ResultLog& result_log, Timestamp ends_after, uint32_t last_erasure) {
   for (const auto& [end, latest] : result_log.provisional()) {
     const SharedWindowVersion window_version = latest;  // The result log may change meanwhile.
-    if (end <= cursor_.through || window_version->basis.restated < last_erasure) continue;
+    if (end <= std::max(cursor_.through, ends_after) || window_version->basis.restated < last_erasure)
+      continue;
     // It would lack the records that retention has taken, and its final would then say that it has no rows.
     if (window_version->result.window.begin < retained_from_) continue;
     Revised& revised = provisional_[end];

@@ -7,6 +7,9 @@
 
 namespace millrace::window {
 
+// All that a subscriber under a policy may learn of the times at which hidden rows have changed.
+TimeRange whole_days(TimeRange times);
+
 // Two tasks may send at once, and each window's messages stay together.
 class Sender {
  public:
@@ -14,8 +17,10 @@ class Sender {
     Emit emit = Emit::kAll;
     bool json = false;
     std::optional<expr::Expr> filter;
-    std::optional<Timestamp> copies_from;  // These two are as in SubscribeRequest.
+    std::optional<Timestamp> copies_from;  // These three are as in SubscribeRequest.
     std::function<Task<>(Timestamp end)> before_change;
+    bool deflates = false;
+    std::optional<expr::Expr> policy;  // The part of `filter` that hides rows from the user.
   };
 
   Sender(const Context& context, Outbox& outbox, Options options);
@@ -44,7 +49,7 @@ class Sender {
   // No other message of this view may be added meanwhile.
   bool is_within_window() const { return is_within_window_; }
 
-  // Call it first, and again for each query that replaces the view's.
+  // Call it first, and again for each query that replaces the view's. `channel` must last while it sends.
   void begin(SharedView view, Channel& channel, Cursor cursor, Timestamp retained_from, bool is_resumed);
   // While the result lives nothing is sent, so a task that sends may be cancelled.
   Task<Turns::Turn> pause() { return posting_.take(); }
@@ -57,8 +62,8 @@ class Sender {
   Task<> renew_cursor(Status status);
 
   // Sends the first provisional window that the subscriber has an older version of. False if there is none.
-  // It passes over those from before the erasure with that number.
-  Task<bool> send_revision(const ResultLog& result_log, uint32_t last_erasure);
+  // It passes over those that end by `ends_after`, or are from before the erasure with that number.
+  Task<bool> send_revision(const ResultLog& result_log, Timestamp ends_after, uint32_t last_erasure);
   // Removes all the provisional rows that it has.
   Task<> withdraw_revisions();
 
@@ -69,8 +74,11 @@ class Sender {
   // None is left to send that ends by `through`.
   void restate_through(Timestamp through);
   // Sends nothing if the subscriber is known to have it so. Under Emit::kChanges, sends only the rows that
-  // differ if those are known. False if it has sent nothing.
-  Task<bool> send_restated(SharedWindowVersion window_version);
+  // differ if those are known. False if it has sent nothing. `check` may throw to prevent the message. It is
+  // called once no notice can come first.
+  Task<bool> send_restated(SharedWindowVersion window_version, std::function<void()> check = nullptr);
+  // This node may not know what the subscriber has of the windows that end by this.
+  Timestamp unknown_through() const { return std::max(unsure_through(), sent_.complete_after()); }
   // Whether a window that is read again can be compared with what the subscriber has.
   bool has_baseline(Timestamp end) const;
   // Whether the subscriber is known to have that window without rows, with or without a message.
@@ -81,6 +89,8 @@ class Sender {
   Task<bool> send_rows(std::vector<WindowChange> changes);
   // Tells of a period whose rows are not sent. That completes the windows that end by `restating_through`.
   Task<> send_changed(TimeRange period, Timestamp restating_through);
+  // What that would name, and put in doubt. Under a policy it is widened to whole_days().
+  TimeRange as_announced(TimeRange period) const;
   // No window that ends in `ends` has rows. The cursor stays.
   Task<> send_emptied(TimeRange ends);
 
@@ -107,6 +117,7 @@ class Sender {
     Reach reach = Reach::kNothing;
     bool has_failed = false;
     uint64_t digest = 0;
+    bool is_in_doubt = false;  // Its rows may be of several versions.
   };
 
   Timestamp first_copied() const { return std::min(*options_.copies_from, earliest_end_); }
@@ -118,7 +129,7 @@ class Sender {
   Cursor after_restated(Timestamp end) const;
   Task<bool> send_closed(Delivery delivery, Priority priority, bool more_follows = false);
   Task<uint64_t> digest_of_pages(SharedWindowVersion window_version);
-  Task<Posted> post_pages(Delivery delivery);
+  Task<Posted> post_pages(Delivery delivery, Priority priority);
   Task<Posted> post(Delivery delivery, Priority priority, bool more_follows = false);
   Task<> revise(Revised& revised, SharedWindowVersion window_version);
   Cursor as_given(Cursor cursor) const;
@@ -128,6 +139,7 @@ class Sender {
   Options options_;
   SharedView view_;
   std::shared_ptr<partition::ClockFollower> clock_;
+  Channel* channel_ = nullptr;
   std::shared_ptr<Renderer> renderer_;
   Cursor cursor_;
   Signal advanced_;

@@ -37,6 +37,7 @@ class SentWindows {
   void note(SentWindow window);
   // The subscriber was told that these have changed, so it may have any version of them.
   void doubt(TimeRange ends);
+  Timestamp complete_after() const { return complete_after_; }
   Timestamp doubted_through() const { return doubted_through_; }
 
  private:

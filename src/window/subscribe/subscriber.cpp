@@ -21,12 +21,14 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
   for (const ViewPtr& view : request.views) {
     const auto from =
         request.from.transform([&](Timestamp shown) { return shown + window_of(view->plan).lag(); });
-    options[view->id] = {{request.emit, request.json, {}, request.copies_from, request.before_change},
-                         {},
-                         from,
-                         from.has_value()};
+    options[view->id] = {
+        {request.emit, request.json, {}, request.copies_from, request.before_change, request.deflates},
+        {},
+        from,
+        from.has_value()};
   }
   for (const auto& [view, filter] : request.filters) options.at(view).sending.filter = filter;
+  for (const auto& [view, policy] : request.policies) options.at(view).sending.policy = policy;
   if (options.empty()) throw Error(sqlstate::kInvalidParameter, "name a view to subscribe to");
   for (const std::string& text : request.after) {
     Cursor cursor = Cursor::parse(text);

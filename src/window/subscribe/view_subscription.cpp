@@ -73,7 +73,7 @@ Task<> ViewSubscription::run() {
         }
       }
     } catch (const Error& error) {
-      if (!error.is(sqlstate::kUnavailable) || outbox_.has_failed()) co_return outbox_.fail(error);
+      if (!may_pass(error) || outbox_.has_failed()) co_return outbox_.fail(error);
     }
     co_await sleep(context_.runtime, kRetryDelay);
   }
@@ -99,7 +99,10 @@ Task<> ViewSubscription::start() {
   }
   co_await hear_input_cutoff(context_, *view_, marks);
   const Timestamp cutoff = input_cutoff(context_, *view_, marks);
-  channel_ = channels_.join(view_, sender_.options().emit, marks, after_);
+  channel_ = channels_.join(view_, sender_.options().emit, marks, after_, [this] {
+    const bool keeps_up = stage_ == Stage::kFollowing && (outbox_.has_room() || outbox_.is_reading());
+    return keeps_up ? sender_.cursor().through : kEndOfTime;
+  });
   Cursor cursor;
   Timestamp retained_from = cutoff;
   if (after_) {
@@ -237,8 +240,9 @@ Task<bool> ViewSubscription::step() {
       co_await sender_.renew_cursor(was_reported ? Status::kRestated : Status::kFinal);
       co_return true;
     }
-    co_return sender_.options().emit ==
-        Emit::kAll&& co_await sender_.send_revision(result_log, last_erasure_);
+    if (sender_.options().emit != Emit::kAll) co_return false;
+    // A window that progress may have passed is not revised, or a final would have to follow.
+    co_return co_await sender_.send_revision(result_log, passed_through_, last_erasure_);
   }
   const Timestamp live_from = std::clamp(history_through_, result_log.from(), result_log.through());
   if (through < live_from) {
@@ -317,7 +321,8 @@ bool ViewSubscription::needs_new_cursor() const {
   const auto is_ageing = [&](std::optional<Duration> retention) {
     return retention && next.begin + *retention / 2 < channel_->clock().time().earliest;
   };
-  if (!is_ageing(table->options.retention) && next.begin >= channel_->marks().cutoff) return false;
+  if (!is_ageing(table->options.retention) && next.begin >= view_->def->whole_from(channel_->marks().cutoff))
+    return false;
   const partition::TablePtr saved = catalog::saved_windows_of(*state, view_->def->id);
   return !saved || is_ageing(saved->rollup->retention);
 }

@@ -122,7 +122,7 @@ void ClusterTest::form(size_t count, uint64_t seed, partition::TableOptions opti
   catalog = catalog::make_local_service(laptop.runtime(), addresses);
   partition::TableDef def = readings_table();
   def.options = options;
-  or_throw(world->run(catalog->change(catalog::CreateTable{def, static_cast<uint32_t>(2 * count)})));
+  or_throw(world->run(catalog->change(catalog::CreateTable{def, partition_count.value_or(2 * count)})));
   table = catalog::find(catalog->state()->tables, "readings");
   router = &route(laptop);
   client = &laptop.emplace<feed::Client>(*router);
@@ -150,7 +150,7 @@ void ClusterTest::start(size_t node) {
   auto& routes = route(machine);
   auto& groups = machine.emplace<consensus::Host>(routes.rpc());
   auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), tuning);
-  auto& partitions = machine.emplace<partition::Host>(routes, groups, scheduler);
+  auto& partitions = machine.emplace<partition::Host>(routes, groups, scheduler, change_logs);
   machine.emplace<feed::Relay>(routes);
   auto& copy = machine.emplace<CatalogCopy>(machine.runtime(), *catalog, partitions);
   nodes[node].partitions = &partitions;

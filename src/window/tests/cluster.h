@@ -79,11 +79,13 @@ class ClusterTest : public testing::Test {
   std::vector<WindowResult> read(size_t node, ReadRequest request, size_t windows_max = SIZE_MAX);
   void expect_finals(const TestView& view, Timestamp after = kBeginningOfTime);
 
-  std::optional<sim::Costs> costs;        // Of the nodes that form() makes.
-  lsm::Tuning tuning;                     // Likewise.
-  Tuning view_tuning;                     // Likewise.
-  std::map<size_t, size_t> memory_of;     // Of those that have another size than the rest.
-  std::map<size_t, sim::Costs> costs_of;  // Likewise.
+  std::optional<sim::Costs> costs;          // Of the nodes that form() makes.
+  lsm::Tuning tuning;                       // Likewise.
+  Tuning view_tuning;                       // Likewise.
+  partition::ChangeLogTuning change_logs;   // Likewise.
+  std::map<size_t, size_t> memory_of;       // Of those that have another size than the rest.
+  std::map<size_t, sim::Costs> costs_of;    // Likewise.
+  std::optional<uint32_t> partition_count;  // Otherwise two for each node.
   std::optional<sim::World> world;
   std::unique_ptr<catalog::Service> catalog;
   partition::TablePtr table;

@@ -60,7 +60,7 @@ TEST_F(Containment, LargePaneSetsLeaveRoomInTheLayoutForSmallOnes) {
   }
   Layout layout;
   layout.revise(LayoutPlanner(layout).revise({views}));
-  EXPECT_LT(to_bytes(layout).size(), size_t{64} << 20);
+  EXPECT_LT(layout.encoded().size(), size_t{64} << 20);
   EXPECT_FALSE(layout.sets.at(unshared(views.rbegin()->second)->id).def.empty());
 }
 
@@ -106,7 +106,7 @@ TEST(Layouts, OneIsPlannedAgainOnlyIfASetGoesByOtherRulesForAZone) {
   const auto is_kept = [](uint32_t digest) {
     Layout layout{.zone_rules = format::zone_rules_id() + 2, .version = 7};
     layout.sets[PaneSetId{1}].def = to_bytes(PaneSetDef{.zone_digests = {digest}});
-    return Layout::parse(to_bytes(layout)).version == 7;
+    return Layout::parse(layout.encoded()).version == 7;
   };
   EXPECT_TRUE(is_kept(format::zone_digest("europe/berlin")));
   EXPECT_FALSE(is_kept(format::zone_digest("europe/berlin") + 1));

@@ -392,6 +392,7 @@ TEST_F(Deliveries, APagedWindowEndsAsFailedWhereTheFilterFails) {
   world->run_for(5s);
   EXPECT_EQ(told[view.def->id].final_through, kHour + 10s);
   EXPECT_EQ(told[view.def->id].windows[kHour + 10s].status, Status::kFailed);
+  EXPECT_EQ(Cursor::parse(told[view.def->id].cursor).through, kHour + 10s);
 }
 
 TEST_F(Deliveries, AWindowIsVerifiedThoughItsRowsDoNotFitInMemoryAtOnce) {

@@ -1,4 +1,5 @@
 // Results while nodes fail.
+#include "window/merging/pane_files.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
@@ -92,6 +93,31 @@ TEST_F(Restarts, DamagedPanesOnDiskAreComputedAgainAndUnusedOnesRemoved) {
     EXPECT_THAT(node.machine->runtime().disk().list("panes"), testing::IsEmpty());
 }
 
+// Their finals could lack the names of writes. Every follower has such panes too.
+TEST_F(Restarts, PanesThatAreAheadOfAClockWhichHasGoneBackAreComputedAgain) {
+  form();
+  const TestView& view = create({.window = {3min, 10s}, .keys = {"district"}});
+  subscribe(0, all_views());
+  feed_for(200s);
+  int planted = 0;
+  restart_all([&](Disk& disk) {
+    for (const std::string& directory : disk.list("panes")) {
+      const PaneFiles files(disk, "panes/" + directory);
+      std::vector<SealedPanes> sets;
+      for (const PaneSetId id : files.sets()) {
+        PaneCopy copy = files.load(id).value();
+        copy.state.changes.clock_version = UINT64_MAX;
+        sets.emplace_back(nullptr, id).absorb(std::move(copy));
+        ++planted;
+      }
+      std::ignore = files.save(sets, {});
+    }
+  });
+  ASSERT_GT(planted, 1);
+  EXPECT_LT(metric("window_pane_copies_total"), 100);
+  expect_finals(view);
+}
+
 TEST_F(Faults, WithoutAMajorityResultsAreIncompleteAndReadsFail) {
   form(6);
   const TestView& view = create({.window = {10s, 10s}});
@@ -123,6 +149,54 @@ TEST_F(Faults, WithoutAMajorityResultsAreIncompleteAndReadsFail) {
   EXPECT_EQ(subscriber.windows.rbegin()->second.status, Status::kProvisional);
   feed_for(20s);
   expect_finals(view);
+}
+
+TEST_F(Faults, AResumedSubscriberGetsNoRevisionOfAWindowThatProgressHasPassed) {
+  view_tuning.few_shards = 1;
+  form(12);
+  const TestView& view = create({.window = {10s, 10s}, .skipped = 0});
+  world->run_for(3s);
+  // A partition that has nothing to do with the clock, the layout or the view's merger.
+  const size_t merger = merger_of(view.def);
+  partition::Replicas needed = table->clock;
+  std::ranges::copy(table->shards[0].replicas, std::back_inserter(needed));
+  needed.push_back(nodes[merger].machine->address());
+  const auto lost = std::ranges::find_if(table->partitions, [&](const partition::Replicas& replicas) {
+    return std::ranges::find_first_of(replicas, needed) == replicas.end();
+  });
+  ASSERT_NE(lost, table->partitions.end());
+  const auto is_lost = [&](const Address& node) { return std::ranges::count(*lost, node) > 0; };
+  subscribe(merger, all_views());
+
+  // HAVING leaves the second window empty, but would not if it lacked its one record in that partition.
+  std::vector<Record> some{{0, kStart - 25s}};
+  for (int64_t meter = 0; some.size() < 4; ++meter) {
+    const Record record{meter, kStart - 15s};
+    const partition::Replicas& holders =
+        table->partitions[partition::partitions_of(*table, batch_of({&record, 1}), false)[0]];
+    if (some.size() == 1 ? holders == *lost : std::ranges::none_of(holders, is_lost)) some.push_back(record);
+  }
+  write(some, kStart - 20s);
+  world->run_for(3s);
+  Told& subscriber = told[view.def->id];
+  const std::string cursor = subscriber.cursor;
+  ASSERT_EQ(subscriber.final_through, kStart - 20s);
+  // The followers miss the second seal, and cannot repeat it once they have taken over.
+  write({}, kStart - 10s);
+  ASSERT_TRUE(world->run_until([&] { return subscriber.final_through == kStart - 10s; }, 3s));
+  nodes[merger].machine->kill();
+  for (const Address& node : *lost) world->machine(node).kill();
+  subscriber.events.clear();
+  const auto is_up = [](const Node& node) { return node.machine->running(); };
+  subscribe(std::ranges::find_if(nodes, is_up) - nodes.begin(), {.views = {view.def}, .after = {cursor}});
+  world->run_for(20s);
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    if (!nodes[node].machine->running()) start(node);
+  }
+  world->run_for(10s);
+  ASSERT_FALSE(subscriber.events.empty());
+  for (const EventPtr& event : subscriber.events) EXPECT_EQ(event->type, Event::Type::kProgress);
+  EXPECT_EQ(subscriber.events.back()->final_through, kStart - 10s);
 }
 
 TEST_F(Faults, ALoneSurvivorMarksWindowsIncompleteWhateverItsPart) {

@@ -51,9 +51,103 @@ TEST_F(LargeViews, AWindowTooLargeToSendAtOnceComesInPagesAndInOrderThoughItsMer
   }
   EXPECT_TRUE(std::ranges::is_sorted(meters));
   // Each step waits for the mergers, so it takes a page of every shard.
-  EXPECT_LE(metric("window_renderings_total"), 120'000 / shard_count() / Piece::kPageRows + 1);
+  EXPECT_LE(metric("window_renderings_total"), 120'000 / shard_count() / view_tuning.page_rows + 1);
   EXPECT_GT(read(home, {.view = view.def, .ends = {.begin = kStart - 10s}, .in_parts = true}).size(), 2);
   EXPECT_EQ(metric("window_recomputations_total"), 0);
+}
+
+// A subscriber and a reader are amid a window of many pages. The parameter is the view's last key: under one
+// that a correction can change, the rest of the window cannot come from a later version.
+class LostPages : public LargeViews, public testing::WithParamInterface<std::string> {
+ protected:
+  static constexpr TimeRange kWindow{kStart - 20s, kStart - 10s};
+
+  void SetUp() override {
+    view_tuning.window_bytes_max = 1 << 10;
+    view_tuning.page_rows = 2;
+    form(4, 1, {.allowed_lateness = std::nullopt});
+    std::vector<std::string> keys{"meter"};
+    if (GetParam() != "meter") keys.insert(keys.begin(), GetParam());
+    view = &create({.window = {10s, 10s}, .keys = keys});
+    write({}, kWindow.begin);
+    world->run_for(2s);
+    home = (merger_of(view->def) + 1) % 4;
+    subscription = nodes[home].windows->subscribe({.views = {view->def}, .emit = Emit::kChanges});
+    write_meters(2000, kWindow);
+    write({}, kWindow.end);
+    world->run_for(5s);
+    reading = nodes[home].windows->read({.view = view->def, .finals_only = true, .in_parts = true});
+    rows_read = lines_of(world->run(reading->next()).value().rows);
+  }
+
+  void TearDown() override {
+    reading = nullptr;
+    subscription = nullptr;
+    LargeViews::TearDown();
+  }
+
+  void listen_until(const std::function<bool()>& is_done) {
+    for (const Duration deadline = world->elapsed() + 1min; !is_done() && world->elapsed() < deadline;) {
+      for (const EventPtr& event : world->run(subscription->next()))
+        subscriber.take(*event, view->model.keys.size());
+    }
+  }
+
+  const TestView* view = nullptr;
+  size_t home = 0;
+  std::unique_ptr<Subscription> subscription;
+  Told subscriber;
+  std::unique_ptr<Reading> reading;
+  Lines rows_read;
+};
+
+TEST_P(LostPages, AreNoErrorIfTheMergersHaveOnlyALaterVersion) {
+  const auto results = [&] { return view->model.results(records, {}).at(kWindow.end); };
+  const Lines before = results();
+  // A record that has been given goes to the last district.
+  Record moved = records[0];
+  moved.district = 9;
+  edit(0, moved);
+  for (int64_t meter = 1990; meter < 2000; ++meter) write(std::array{Record{meter, kWindow.begin}}, {});
+  world->run_for(10s);
+  nodes[merger_of(view->def)].machine->kill();
+  world->run_for(10s);
+  const Lines rest = GetParam() == "meter" ? results() : before;
+
+  while (const std::optional<WindowResult> part = world->run(reading->next()))
+    std::ranges::copy(lines_of(part->rows), std::back_inserter(rows_read));
+  std::ranges::sort(rows_read);
+  EXPECT_TRUE(rows_read == rest);
+  listen_until([&] { return subscriber.final_through >= kWindow.end; });
+  EXPECT_TRUE(subscriber.windows[kWindow.end].lines() == rest ||
+              subscriber.closed()[kWindow.end] == results());
+  listen_until([&] { return subscriber.closed()[kWindow.end] == results(); });
+  EXPECT_TRUE(subscriber.closed()[kWindow.end] == results());
+  EXPECT_EQ(metric("window_pages_lost_total"), GetParam() == "meter" ? 2 : 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(ByKey, LostPages, testing::Values("meter", "district"));
+
+TEST_F(LargeViews, ASubscriberOutlastsADiskThatFailsWhileAWindowIsComputedOnIt) {
+  form(4, 1, {}, size_t{64} << 20);
+  for (int64_t meter = 0; meter < 40'000;) {
+    std::vector<Record> some(1000);
+    for (Record& record : some) record = {++meter, kStart - 20s, 0, fmt::format("{:0500}", meter)};
+    write(some, {});
+  }
+  const expr::Expr in_window = expr::call(">=", {col("ts"), col("window_start")});
+  const TestView& view = create(
+      {.window = {10s, 10s}, .terms = {{in_window, [](auto&&...) { return true; }}}, .keys = {"tariff"}});
+  write({}, kStart - 10s);
+  world->run_for(5s);
+  nodes[0].machine->disk_faults.unwritable_prefix = "spill";
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kStart - 20s});
+  world->run_for(3s);
+  EXPECT_LT(told[view.def->id].final_through, kStart - 10s);
+  nodes[0].machine->disk_faults = {};
+  world->run_for(10s);
+  EXPECT_FALSE(subscription_error);
+  expect_finals(view);
 }
 
 TEST_F(LargeViews, AWindowThatTakesLongToSendDelaysNoOtherViewOfItsNode) {
@@ -73,21 +167,71 @@ TEST_F(LargeViews, AWindowThatTakesLongToSendDelaysNoOtherViewOfItsNode) {
   for (const TestView& view : views) expect_finals(view);
 }
 
-TEST_F(LargeViews, AWindowTooLargeToReviseIsSeldomTriedAndTheSmallOnesAroundItAreRevised) {
-  form(4, 1, {}, size_t{128} << 20);
+TEST_F(LargeViews, SubscribersShareTheirPagesAndOneThatFallsBehindGoesOnAlone) {
+  form(4, 1, {}, size_t{64} << 20);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  write({}, kStart - 20s);
+  const SubscribeRequest request{.views = {view.def}, .emit = Emit::kFinal, .json = true};
+  std::vector<std::unique_ptr<Subscription>> others(3);
+  std::vector<std::string> texts(others.size());
+  const auto listen = [&](size_t i) -> Task<> {
+    while (true) {
+      for (const EventPtr& event : co_await others[i]->next())
+        texts[i] += event->type == Event::Type::kWindow ? event->json.view() : "";
+    }
+  };
+  TaskScope listening;
+  for (size_t i = 0; i < others.size(); ++i) {
+    others[i] = nodes[0].windows->subscribe(request);
+    listening.spawn(listen(i));
+  }
+  is_reading = false;
+  subscribe(0, request);
+  write_meters(200'000, {kStart - 20s, kStart - 10s});
+  write({}, kStart - 10s);
+  world->run_for(5s);
+  EXPECT_EQ(metric("window_page_reads_total"), 1);
+  EXPECT_LE(metric("window_renderings_total"), 200'000 / shard_count() / view_tuning.page_rows + 2);
+
+  is_reading = true;
+  expect_finals(view);
+  EXPECT_EQ(metric("window_page_reads_total"), 2);
+  std::string text;
+  for (const EventPtr& event : told[view.def->id].events)
+    text += event->type == Event::Type::kWindow ? event->json.view() : "";
+  EXPECT_EQ(std::ranges::count(texts, text), texts.size());
+}
+
+TEST_F(LargeViews, AWindowThatComesInPagesIsRevisedSeldomAndTheSmallOnesAroundItAsUsual) {
+  form(4, 1, {}, size_t{256} << 20);
   const TestView& view = create({.window = {1min, 1min}, .keys = {"meter"}});
   const Timestamp begin = floor_to(kStart, 1min) - 2min;
   write({}, begin - 1min);
-  write_meters(120'000, {begin, begin + 1min});
+  write_meters(200'000, {begin, begin + 1min});
   subscribe(0, all_views());
-  for (int64_t meter = 0; meter < 4; ++meter, world->run_for(10s)) {
+  for (int64_t meter = 0; meter < 20; ++meter, world->run_for(3s)) {
     write(std::array{Record{meter, begin - 1s}, Record{meter, begin + 59s}}, {});
     write(std::array{Record{meter, begin + 61s}}, begin - 1min);
   }
-  EXPECT_EQ(metric("window_revisions_paused_total"), shard_count());
-  std::map<Timestamp, Lines> small = view.model.results(records, {begin, begin + 3min});
-  small.erase(begin + 1min);
-  EXPECT_EQ(told[view.def->id].open(), small);
+  const auto revisions_of = [&](Timestamp end) {
+    return std::ranges::count_if(told[view.def->id].events, [&](const EventPtr& event) {
+      return event->type == Event::Type::kWindow && event->window.end == end && !event->more;
+    });
+  };
+  EXPECT_THAT(revisions_of(begin + 1min), testing::AllOf(testing::Ge(2), testing::Le(4)));
+  EXPECT_GT(revisions_of(begin), 4);
+  world->run_for(30s);
+  EXPECT_TRUE(told[view.def->id].open() == view.model.results(records, {begin, begin + 3min}));
+}
+
+TEST(Pages, OfAnOpenWindowAreTheSameInWhateverOrderAMergerHasItsGroups) {
+  const auto pages_of = [](bool is_reversed) {
+    constexpr int64_t kRows = 32;
+    BatchBuilder keys(std::vector{expr::kBigint});
+    for (int64_t row = 0; row < kRows; ++row) keys[0].add(is_reversed ? kRows - 1 - row : row);
+    return encoded({{}, Status::kProvisional, keys.view(), keys.view()}, {}, {0, kRows / 2})->pages;
+  };
+  EXPECT_TRUE(pages_of(true).at(0).view() == pages_of(false).at(0).view());
 }
 
 TEST_F(LargeViews, RevisionsThatTogetherOutgrowTheMemoryPauseAndFinalsGoOn) {
@@ -208,6 +352,43 @@ TEST_F(LargeViews, AnHourOfLatestReadingsTakesAFewCellsForEachMeterAndOutlivesIt
   });
   EXPECT_EQ(changed, (Lines{"1500|2025-12-31 23:08:01.5+00|0|", "1600|2025-12-31 22:20:01.6+00|0|"}));
   EXPECT_EQ(metric("window_pane_sets_suspended_total"), 0);
+}
+
+TEST_F(LargeViews, ANewViewThatNeedsMoreShardsReadsItsRecordsOnce) {
+  view_tuning.part_groups_max = 512;
+  form(6, 1, {}, size_t{32} << 20);
+  create({.window = {10s, 10s}});
+  const size_t before = shard_count();
+  write({}, kStart - 1h);
+  write_meters(200'000, {kStart - 5min, kStart - 4min});
+  write({}, kStart);
+  world->run_for(20s);
+  const int64_t scanned = metric("window_records_scanned_total");
+  const TestView& view = create({.window = {1h, 5min}, .keys = {"meter"}, .skipped = 1});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kStart - 1s});
+  expect_finals(view, kStart - 1s);
+  EXPECT_GT(shard_count(), before);
+  EXPECT_EQ(metric("window_records_scanned_total") - scanned, records.size());
+}
+
+// Whoever takes them writes or encodes them on the event loop.
+TEST_F(LargeViews, ALargeFinalIsTakenAFewMegabytesAtATime) {
+  form(3, 1, {}, size_t{1} << 30);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  write({}, kStart - 20s);
+  const std::unique_ptr<Subscription> subscription =
+      nodes[0].windows->subscribe({.views = {view.def}, .emit = Emit::kFinal, .json = true});
+  write_meters(150'000, {kStart - 20s, kStart - 10s});
+  write({}, kStart - 10s);
+  for (size_t rows = 0; rows < records.size();) {
+    size_t bytes = 0;
+    for (const EventPtr& event : world->run(subscription->next())) {
+      rows += event->rows.rows;
+      bytes += event->json.size();
+    }
+    EXPECT_LT(bytes, 4 << 20);
+  }
+  EXPECT_EQ(metric("window_page_reads_total"), 0);
 }
 
 TEST_F(LargeViews, NewShardsInheritTheirPanes) {

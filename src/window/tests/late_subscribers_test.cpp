@@ -178,6 +178,169 @@ TEST_F(LateSubscribers, ALargeWindowThatMustComeWholeDoesSoAtMostEveryThirtySeco
 class LateSubscribersOf : public LateSubscribers, public testing::WithParamInterface<Emit> {};
 INSTANTIATE_TEST_SUITE_P(, LateSubscribersOf, testing::Values(Emit::kAll, Emit::kFinal, Emit::kChanges));
 
+// A subscriber that sees only meter 1 leaves after its minute, and resumes.
+class UnderAPolicy : public LateSubscribersOf {
+ protected:
+  const TestView& follow_and_leave(ModelView model = {.window = {10s, 10s}, .keys = {"meter"}}) {
+    const TestView& view = create(std::move(model));
+    request.policies[view.def->id] = expr::call("=", {expr::column(0, col("meter").type), expr::number("1")});
+    request.filters = request.policies;
+    request.views = {view.def};
+    request.emit = GetParam();
+    request.from = kHour;
+    follow_a_minute(view, GetParam(), request);
+    is_reading = false;
+    world->run_for(3s);
+    request.after = {told[view.def->id].cursor};
+    return view;
+  }
+
+  // The ends of the windows that come, in seconds.
+  std::vector<int64_t> resume(const TestView& view) {
+    const std::unique_ptr<Subscription> subscription = nodes[1].windows->subscribe(request);
+    std::vector<int64_t> ends;
+    for (const Duration until = world->elapsed() + 10s; world->elapsed() < until;) {
+      for (const EventPtr& event : world->run(subscription->next())) {
+        told[view.def->id].take(*event, 1);
+        if (event->type == Event::Type::kWindow) ends.push_back((event->window.end - kHour) / 1s);
+      }
+    }
+    request.after = {told[view.def->id].cursor};
+    return ends;
+  }
+
+  SubscribeRequest request;
+};
+
+TEST_P(UnderAPolicy, AQuickResumptionBringsOnlyTheWindowsWhoseVisibleRowsHaveChanged) {
+  const TestView& view = follow_and_leave();
+  edit(3, std::nullopt);
+  edit(7, std::nullopt);
+  write_late({{2, kHour + 1s}, {1, kHour + 41s}, {2, kHour - 1h}, {9, kHour + 51s}});
+  EXPECT_THAT(resume(view), ElementsAre(20, 50));
+  EXPECT_THAT(told[view.def->id].windows[kHour + 20s].rows, IsEmpty());
+  EXPECT_THAT(told[view.def->id].changed, IsEmpty());
+}
+
+TEST_P(UnderAPolicy, ALateResumptionBringsAllWindowsAndAnnouncesOnlyDays) {
+  const TestView& view = follow_and_leave();
+  edit(3, std::nullopt);
+  write_late({{2, kHour - 48h}}, 5min);
+  EXPECT_THAT(resume(view), ElementsAre(10, 20, 30, 40, 50, 60));
+  EXPECT_THAT(told[view.def->id].windows[kHour + 20s].rows, IsEmpty());
+  const Timestamp day = floor_to(kHour - 48h, 24h);
+  EXPECT_THAT(told[view.def->id].changed, ElementsAre(TimeRange{day, day + 24h}));
+}
+
+// The `changed` message names the whole day, and so puts all its windows in doubt.
+TEST_P(UnderAPolicy, AnAnnouncedDayBringsNoWindowInWhichOnlyHiddenRowsHaveChanged) {
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  request.policies[view.def->id] = expr::call("=", {expr::column(0, col("meter").type), expr::number("1")});
+  request.filters = request.policies;
+  follow_a_minute(view, GetParam(), request);
+  // Under Emit::kFinal, the second of these has to wait.
+  write_late({{2, kHour + 11s}});
+  write_late({{2, kHour + 12s}});
+  write_late({{1, kHour - 10s}, {2, kHour + 31s}, {1, kHour + 41s, 1, "day", 7}}, 1min);
+  EXPECT_THAT(news_as_text(view), ElementsAre("50 whole: 1|2|8|7|"));
+  EXPECT_THAT(told[view.def->id].changed, ElementsAre(TimeRange{floor_to(kHour, 24h), kHour + 1min}));
+}
+
+TEST_P(UnderAPolicy, AnAnnouncedDayBringsAllItsWindowsIfTheChangeLogsCannotTell) {
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  // No single record decides a count.
+  request.policies[view.def->id] = expr::call("<", {expr::column(1, expr::kBigint), expr::number("2")});
+  request.filters = request.policies;
+  follow_a_minute(view, GetParam(), request);
+  write_late({{2, kHour - 10s}, {2, kHour + 31s}}, 1min);
+  EXPECT_EQ(news(view).size(), 6);
+  EXPECT_EQ(told[view.def->id].windows[kHour + 40s].rows.size(), 2);
+  EXPECT_THAT(told[view.def->id].changed, ElementsAre(TimeRange{floor_to(kHour, 24h), kHour + 1min}));
+}
+
+// The change logs cannot tell whether a change is visible, as in a view on a view. Meter 2's are not.
+class UnderAPolicyOnCounts : public LateSubscribers {
+ protected:
+  // The window that ends at second 20 then waits to be read again.
+  const TestView& follow_and_change_twice(SubscribeRequest request = {}) {
+    const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+    request.policies[view.def->id] = expr::call("<", {expr::column(1, expr::kBigint), expr::number("2")});
+    request.filters = request.policies;
+    write({}, kHour);
+    write(std::vector<Record>{{2, kHour + 15s}}, {});
+    follow_a_minute(view, Emit::kFinal, request);
+    write_late({{2, kHour + 11s}}, 5s);
+    write_late({{2, kHour + 12s}}, 5s);
+    EXPECT_THAT(news(view), IsEmpty());
+    return view;
+  }
+
+  std::vector<int64_t> ends_of_news(const TestView& view) {
+    std::vector<int64_t> ends;
+    for (const EventPtr& event : news(view)) ends.push_back((event->window.end - kHour) / 1s);
+    return ends;
+  }
+};
+
+TEST_F(UnderAPolicyOnCounts, AWindowThatAnAnnouncementHasOvertakenComesWithAllOfItsDay) {
+  const TestView& view = follow_and_change_twice();
+  write_late({{2, kHour - 10s}}, 2min);
+  EXPECT_THAT(ends_of_news(view), ElementsAre(10, 20, 30, 40, 50, 60));
+  EXPECT_THAT(told[view.def->id].changed, ElementsAre(TimeRange{floor_to(kHour, 24h), kHour + 1min}));
+}
+
+TEST_F(UnderAPolicyOnCounts, AWindowThatWaitsComesNoLaterThanTheRestOfItsDay) {
+  const TestView& view = follow_and_change_twice();
+  write_late({{2, kHour - 10s}, {1, kHour + 41s}}, 2min);
+  EXPECT_THAT(ends_of_news(view), ElementsAre(10, 20, 30, 40, 50, 60));
+  EXPECT_EQ(told[view.def->id].windows[kHour + 50s].rows.size(), 2);
+}
+
+TEST_F(UnderAPolicyOnCounts, AWindowThatIsOvertakenWhileItIsSentComesWithAllOfItsDay) {
+  const TestView& view =
+      follow_and_change_twice({.before_change = [this](Timestamp) { return await_release(); }});
+  is_held = true;
+  world->run_for(ChangeFollower::kAnnounceAfter + 10s);
+  ASSERT_THAT(told[view.def->id].changed, ElementsAre(TimeRange{floor_to(kHour, 24h), kHour + 1min}));
+  is_held = false;
+  world->run_for(2min);
+  EXPECT_THAT(ends_of_news(view), ElementsAre(10, 20, 30, 40, 50, 60));
+}
+
+TEST_P(UnderAPolicy, AWindowThatIsOvertakenWhileItIsSentComesOnlyForVisibleChanges) {
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  request.policies[view.def->id] = expr::call("=", {expr::column(0, col("meter").type), expr::number("1")});
+  request.filters = request.policies;
+  request.before_change = [this](Timestamp) { return await_release(); };
+  follow_a_minute(view, GetParam(), request);
+  is_held = true;
+  write_late({{2, kHour + 11s}, {1, kHour + 41s, 1, "day", 7}}, ChangeFollower::kAnnounceAfter + 2s);
+  ASSERT_THAT(told[view.def->id].changed, ElementsAre(TimeRange{floor_to(kHour, 24h), kHour + 1min}));
+  is_held = false;
+  world->run_for(2min);
+  EXPECT_THAT(news_as_text(view), ElementsAre("50 whole: 1|2|8|7|"));
+}
+
+TEST_P(UnderAPolicy, AWindowThatAHiddenRowHadMadeFailComesOnceThatIsGone) {
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  const expr::Expr quotient = expr::call("/", {expr::number("1"), expr::column(3, expr::kBigint)});
+  request = {.views = {view.def}, .emit = GetParam(), .from = kHour};
+  request.policies[view.def->id] = expr::call("=", {expr::column(0, col("meter").type), expr::number("1")});
+  // It stands for an expression of the view's, which meets hidden rows too.
+  request.filters[view.def->id] =
+      expr::call("and", {expr::call(">", {quotient, expr::number("0")}), request.policies[view.def->id]});
+  write({}, kHour);
+  write(std::vector<Record>{{1, kHour, 1, "day", 1}, {2, kHour, 1, "day", 0}}, kHour + 10s);
+  EXPECT_THAT(resume(view), ElementsAre(10));
+  EXPECT_EQ(told[view.def->id].windows[kHour + 10s].status, Status::kFailed);
+  edit(1, std::nullopt);
+  world->run_for(5s);
+  EXPECT_THAT(resume(view), ElementsAre(10));
+  EXPECT_EQ(told[view.def->id].windows[kHour + 10s].rows.size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Emits, UnderAPolicy, testing::Values(Emit::kFinal, Emit::kChanges));
+
 TEST_P(LateSubscribersOf, AClosedWindowsFirstRowsComeWhole) {
   const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
   follow_a_minute(view, GetParam());

@@ -306,6 +306,55 @@ TEST_F(LeaderPanes, TakeAShardThatComesLateThroughTheDeltasOfTheOthers) {
   expect_all_records(mergers[1]);
 }
 
+TEST_F(LeaderPanes, ShareNoDeltaThatWasMadeAfterAChangeLogHadForgottenItsRows) {
+  form_with_set(1);
+  Merger merger{{0, 1}};
+  move_seal_to(kBegin);
+  read_slice(merger, kBegin + 10s);
+  write_within({kBegin + 5s, kBegin + 10s}, 40);
+  read_slice(merger, kBegin + 20s);
+  const auto deltas_for = [&](std::vector<OpenPanes> held) {
+    const TimeRange none{kBegin, kBegin};
+    PullPanes request =
+        request_of(merger, {.range = none, .held = {none}, .open = {{.held = std::move(held)}}});
+    request.terms.level.confirmed = true;  // Earlier snapshots would still have the cleared log.
+    return ask_all(request);
+  };
+  // The leader looks up the changes since the first slice, but need not scan them yet.
+  ASSERT_THAT(deltas_for({{{kBegin, kBegin + 5s}, merger.open[0].cut}}).changes.deltas, testing::IsEmpty());
+
+  bool is_first = true;
+  for_each_store([&](partition::Store& store) {
+    if (std::exchange(is_first, false)) store.clear_change_logs();
+  });
+  const Found partial = deltas_for(merger.open);
+  ASSERT_EQ(partial.open.unknown_from, kBegin);
+  ASSERT_THAT(partial.changes.deltas, testing::Not(testing::IsEmpty()));
+
+  const Found found = deltas_for({merger.open[0]});
+  ASSERT_EQ(found.open.unknown_from, kEndOfTime);
+  uint64_t count = 0;
+  for (const PackedPane& delta : found.changes.deltas) count += delta.records;
+  EXPECT_EQ(count, 40);
+}
+
+TEST_F(LeaderPanes, TakeAShardThroughTheSealOfTheFirstAlsoIfMostAreLate) {
+  form_with_set();
+  std::vector<Merger> mergers = mergers_of(8);
+  write_within({kBegin, kBegin + kLateness}, 100);
+  move_seal_to(kBegin);
+  for (Merger& merger : mergers) read_slice(merger, kBegin + 25s);
+  write_within({kBegin, kBegin + 25s}, 30);
+  move_seal_to(kBegin + kPane);
+  follow(mergers[0], marks.seal());
+  write_within({kBegin + kPane, kBegin + 25s}, 30);
+  world->run_for(4s);
+  follow(mergers[1], marks.seal());
+  EXPECT_EQ(metric("window_changes_scanned_total"), 30);
+  EXPECT_EQ(mergers[1].open.at(0).cut, mergers[0].open.at(0).cut);
+  expect_all_records(mergers[1]);
+}
+
 TEST_F(LeaderPanes, WaitForAShardThatLagsBehindTheSeal) {
   form_with_set();
   std::vector<Merger> mergers = mergers_of(2);
@@ -369,6 +418,90 @@ TEST_F(LeaderPanes, OfDifferentSetsShareAScanIfTheirPullsComeTogether) {
   }
   world->run_for(1s);
   EXPECT_EQ(scanned(), 200);
+}
+
+// One leader, whose scans take time, and shards that each hold a set of their own.
+class BusyLeader : public LeaderPanes {
+ protected:
+  void SetUp() override {
+    costs = {.cores = 2,
+             .job = 20ms,
+             .counted = {{"window_records_scanned_total", 2ms}, {"window_changes_scanned_total", 2ms}}};
+    partition_count = 8;
+    form_with_set(1);
+  }
+
+  // Gives when the answer came.
+  Future<Duration> start_pull(const PullTerms& terms, PanesWanted wanted, Duration size = kPane) {
+    set = std::make_shared<PaneSet>(
+        PaneSetDef{.table = table->id, .windows = {{size, kPane}}, .keys = {col("district")}});
+    PullPanes request = request_of({terms.shard}, std::move(wanted));
+    request.terms.purpose = terms.purpose;
+    request.terms.priority = terms.priority;
+    const Future<Duration> answered(router->runtime());
+    pulls.spawn(pull(std::move(request), answered));
+    return answered;
+  }
+
+  Task<> pull(PullPanes request, Future<Duration> answered) {
+    EXPECT_FALSE(or_throw(co_await router->rpc().call(nodes[0].machine->address(), request, 1min))
+                     .sets.at(0)
+                     .is_too_much);
+    answered.set(world->elapsed());
+  }
+
+  Duration await(Future<Duration> answered) {
+    return world->run([](Future<Duration> time) -> Task<Duration> { co_return co_await time; }(answered));
+  }
+
+  static constexpr TimeRange kNone{kBegin, kBegin};
+  TaskScope pulls;
+};
+
+TEST_F(BusyLeader, ReadsATailOnceForAllTheShardsThatAskDuringAScan) {
+  write_within({kBegin, kBegin + 10s}, 100);
+  move_seal_to(kBegin);
+  world->run_for(5s);
+  for (uint32_t shard = 0; shard < 8; ++shard, world->run_for(10ms)) {
+    start_pull({.purpose = Purpose::kSeal, .shard = {shard, 8}, .priority = Priority::kRevision},
+               {.range = kNone, .held = {kNone}, .open = {{.tail = {{kBegin}}}}}, (shard + 1) * kPane);
+  }
+  world->run_for(10s);
+  EXPECT_EQ(scanned(), 2 * std::ssize(records));
+}
+
+TEST_F(BusyLeader, ReadsTheDeltasOfARefreshOnceForThemToo) {
+  Merger merger;
+  move_seal_to(kBegin);
+  read_slice(merger, kBegin + 25s);
+  write_within({kBegin, kBegin + 25s}, 100);
+  world->run_for(5s);
+  for (uint32_t shard = 0; shard < 8; ++shard, world->run_for(10ms)) {
+    start_pull({.purpose = Purpose::kSeal, .shard = {shard, 8}, .priority = Priority::kRevision},
+               {.range = kNone, .held = {kNone}, .open = {{.held = merger.open}}}, (shard + 1) * kPane);
+  }
+  world->run_for(10s);
+  EXPECT_EQ(metric("window_changes_scanned_total"), 200);
+}
+
+TEST_F(BusyLeader, LetsHistoryRestWhileSlicesWait) {
+  write_within({kBegin - 1h, kBegin}, 4000);
+  write_within({kBegin, kBegin + 25s}, 250);
+  move_seal_to(kBegin);
+  world->run_for(5s);
+  const Duration began = world->elapsed();
+  const Future<Duration> history = start_pull({.purpose = Purpose::kOnce, .priority = Priority::kScan},
+                                              {.range = {kBegin - 1h, kBegin}}, 1h);
+  std::vector<Future<Duration>> slices;
+  for (Timestamp from = kBegin; from < kBegin + 25s; from += kPane) {
+    slices.push_back(
+        start_pull({.purpose = Purpose::kSeal},
+                   {.range = kNone, .held = {kNone}, .open = {{.slice = {from, from + kPane}}}}));
+  }
+  // The history takes 8 s, and the slices half a second.
+  EXPECT_LT(await(slices[3]) - began, 1500ms);
+  await(history);
+  EXPECT_EQ(scanned(), 4250);
 }
 
 // Such a merger adds the panes of a refresh to those of its next seal, unless that honours a receipt.

@@ -58,5 +58,28 @@ TEST_F(MergerBounds, ASmallSuccessorKeepsTheSealedPanesPacked) {
   EXPECT_LT(statuses[0].memory_bytes + statuses[1].memory_bytes, 12 * 15 * 10'000);
 }
 
+// Otherwise each late record would have its windows recomputed, which takes such memory again.
+TEST_F(MergerBounds, HistoryOutlastsWorkThatTakesHalfOfTheMemory) {
+  form(3, 1, {}, kSmallNodeBytes);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
+  const ModelView::Term by_window{compare("window_start", ">", "2000-01-01"), [](auto...) { return true; }};
+  const TestView& recomputed = create({.window = {10s, 10s}, .terms = {by_window}, .keys = {"meter"}});
+  write({}, kHour);
+  world->run_for(5s);
+  subscribe(merger_of(view.def), all_views());
+  world->conditions.job_delay_max = 300ms;
+  for (Timestamp time = kHour; time < kHour + 120s; time += 10s, world->run_for(1s)) {
+    std::vector<Record> some(time >= kHour + 60s && time <= kHour + 70s ? 90'000 : 1);
+    for (int64_t meter = 0; Record& record : some) record = {meter++, time, 0, "day", 1};
+    write(some, time + 10s);
+  }
+  world->run_for(60s);
+  expect_finals(recomputed);
+
+  const int64_t recomputations = metric("window_recomputations_total");
+  EXPECT_EQ(read(0, {view.def, {kHour + 10s, kHour + 11s}}).size(), 1);
+  EXPECT_EQ(metric("window_recomputations_total"), recomputations);
+}
+
 }  // namespace
 }  // namespace millrace::window

@@ -43,6 +43,14 @@ class Moves : public ClusterTest {
     }
   }
 
+  Task<> stutter(sim::Machine& machine) {
+    for (; is_moving; co_await sleep(router->runtime(), 100us)) {
+      machine.pause();
+      co_await sleep(router->runtime(), 150ms);
+      machine.resume();
+    }
+  }
+
   void start_moving(Duration pause) {
     for (int meter = 0; meter < kMeters; ++meter) movers.spawn(keep_moving(meter, pause));
   }
@@ -127,17 +135,26 @@ TEST_F(Moves, SoDoReadsOfClosedAndOpenWindowsWithoutAScan) {
 
 TEST_F(Moves, WindowsComeFromTheRecordsIfTheShardsNeverMeet) {
   const size_t reader = bystander();
-  sim::Machine& merger = *nodes[merger_of(view->def)].machine;
-  const auto stutter = [&]() -> Task<> {
-    for (; is_moving; co_await sleep(router->runtime(), 100us)) {
-      merger.pause();
-      co_await sleep(router->runtime(), 150ms);
-      merger.resume();
-    }
-  };
-  movers.spawn(stutter());
+  movers.spawn(stutter(*nodes[merger_of(view->def)].machine));
   read_often(reader, 1, 200ms);
   EXPECT_GT(metric("window_recomputations_total"), 0);
+}
+
+// As if each window had millions of records.
+class MovesInLargeWindows : public Moves {
+ protected:
+  MovesInLargeWindows() { view_tuning.busy_slice_records = 0; }
+};
+
+TEST_F(MovesInLargeWindows, SubscribersWaitForTheShardsToAgreeOnChangedWindows) {
+  subscribe(bystander(), {.views = {view->def}, .emit = Emit::kChanges, .from = kBegin});
+  world->run_for(2s);
+  start_moving(200ms);
+  movers.spawn(stutter(*nodes[merger_of(view->def)].machine));
+  EXPECT_TRUE(world->run_until([&] { return metric("window_shard_disagreements_total") > 3; }, 5min));
+  stop_moving();
+  expect_finals(*view);
+  EXPECT_EQ(metric("window_recomputations_total"), 0);
 }
 
 using LargeMoves = ClusterTest;

@@ -34,7 +34,7 @@ class Overloads : public testing::Test {
         const double own_revising = set == 0 ? revising : 0;
         loads.push_back({key(set), needs[set],
                          is_held || needed == 0 ? 0 : (needs[set] + own_revising) / needed * used,
-                         own_revising, backlog > 2 * processors, is_held});
+                         own_revising, backlog > 2 * processors, is_held, 1, may_hand_on});
       }
       for (const Triage::Key& set : triage.judge(now, loads)) {
         triage.hold(set);
@@ -49,6 +49,7 @@ class Overloads : public testing::Test {
   std::vector<double> needs;
   double for_revisions = 0;
   double backlog = 0;
+  bool may_hand_on = false;
   int suspensions = 0;
 };
 
@@ -99,6 +100,15 @@ TEST_F(Overloads, AShortageThatPassesSuspendsNothing) {
   processors = 2;
   run_for(1h);
   EXPECT_EQ(suspensions, 0);
+}
+
+TEST_F(Overloads, AnHeirHasTimeToHandOnPartitions) {
+  needs = {1, 2};
+  may_hand_on = true;
+  run_for(85s);
+  EXPECT_EQ(suspensions, 0);
+  run_for(15s);
+  EXPECT_THAT(triage.held(), ElementsAre(key(1)));
 }
 
 TEST_F(Overloads, CheapSetsOnABusyMachineAreLeftAlone) {

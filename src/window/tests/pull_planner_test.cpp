@@ -20,7 +20,7 @@ PackedPane pane(Duration begin, Duration end) { return {{kStart + begin, kStart 
 
 class Decisions : public testing::Test {
  protected:
-  PullPlanner::Moment moment() const { return {now, clock, {}, read_mark}; }
+  PullPlanner::Moment moment() const { return {now, clock, {}, {read_mark, read_mark}}; }
 
   PaneSetId add(WindowSpec window, Timestamp sealed_through) {
     const SharedPaneSet set = set_of(std::move(window));
@@ -294,6 +294,62 @@ TEST_F(BusySlices, AreTheSameForAMergerThatTakesOverLateWhoseSealsReadNothing) {
   EXPECT_EQ(step().at(Lane::kFinals).pull.sets.at(0).range, (TimeRange{kStart + 10s, kStart + 10s}));
 }
 
+// A busy table's set that has read 30 s ahead of its seal, at index 5, and is fetching their stragglers.
+class Stragglers : public Decisions {
+ protected:
+  void SetUp() override {
+    set = add_with_slice({1min, 10s}, busy);
+    while (read_mark < kStart + 30s) {
+      read_mark += kReadStep;
+      answer(step().at(Lane::kSlices), busy, 5);
+    }
+    clock.marks.watermark = kStart + 6s;
+    round = step().at(Lane::kStragglers);
+  }
+
+  PullPlanner::Round seal_at(Duration time) {
+    clock.marks.watermark = kStart + time;
+    return step().at(Lane::kFinals);
+  }
+
+  const PanesFound busy{.open = {.scanned = 1'000'000}};
+  const PanesFound all{.changes = {.deltas = {pane(0s, 10s), pane(10s, 20s), pane(20s, 30s)}}};
+  PaneSetId set{};
+  PullPlanner::Round round;
+};
+
+TEST_F(Stragglers, ComeBetweenSealsWhichThenAskOnlyForTheirOwnTime) {
+  EXPECT_EQ(round.pull.sets.at(0).open->held_time(), (TimeRange{kStart, kStart + 30s}));
+  EXPECT_EQ(answer(round, all, 7).at(0).deltas.size(), 3);
+  const PullPlanner::Round seal = seal_at(10s);
+  EXPECT_EQ(seal.pull.sets.at(0).open->held_time(), (TimeRange{kStart, kStart + 10s}));
+  EXPECT_EQ(seal.pull.sets[0].open->held.at(0).cut.at(0).index, 7);
+  const OpenPanes rest = answer(seal, {}, 9).at(0).open.current;
+  EXPECT_EQ(rest.range, (TimeRange{kStart + 10s, kStart + 30s}));
+  EXPECT_EQ(rest.cut.at(0).index, 7);
+}
+
+TEST_F(Stragglers, HoldUpNoSealAndLeaveItsTimeToIt) {
+  const PullPlanner::Round seal = seal_at(10s);
+  EXPECT_EQ(seal.pull.sets.at(0).open->held.at(0).cut.at(0).index, 5);
+  const Edit edit = answer(round, all, 7).at(0);
+  ASSERT_EQ(edit.deltas.size(), 2);
+  EXPECT_EQ(edit.deltas[0].range.begin, kStart + 10s);
+  EXPECT_EQ(answer(seal, {}, 9).at(0).open.current.cut.at(0).index, 7);
+}
+
+TEST_F(Stragglers, DoNotCountOnceAllPanesAreBeingUpdated) {
+  merger.ask_for_refresh(set, merger.last_round());
+  const PullPlanner::Round refresh = step().at(Lane::kRevisions);
+  EXPECT_EQ(answer(refresh, all, 9).at(0).deltas.size(), 3);
+  EXPECT_THAT(answer(round, all, 7), IsEmpty());
+}
+
+TEST_F(Stragglers, DoNotCountOnceTheirPanesHaveBeenDropped) {
+  answer(seal_at(10s), {.open = {.unknown_from = kStart + 3s}});
+  EXPECT_THAT(answer(round, all, 7), IsEmpty());
+}
+
 TEST_F(Decisions, ABusyTableHasNoTailsForAMissingPartitionUntilTheClockHasLongLackedIt) {
   const PaneSetId set = add_with_slice({1min, 10s}, {.panes = {{{kStart, kStart + 10s}, 1'000'000}}});
   const auto has_tail_after = [&](Duration wait) {
@@ -395,6 +451,15 @@ TEST_F(Decisions, ARestatementPullsOnlyTheChangesAfterThoseHeld) {
   EXPECT_EQ(next.held.positions.at(0).count, 3);
 }
 
+TEST(OpenCuts, DifferIfOneShardHasDroppedPanesThatStoodAtTheSameCut) {
+  const TimeRange window{kStart - 10s, kStart + 10s};
+  const OpenSource source{.cut = {{0, {.index = 7}}}};
+  OpenTime open(std::array{OpenPiece{{.end = kStart}, source}, OpenPiece{{kStart, kStart + 5s}, source}});
+  const uint64_t whole = open.status().cuts_of(window);
+  open.drop_from(kStart);
+  EXPECT_NE(open.status().cuts_of(window), whole);
+}
+
 TEST(OpenVersions, DifferUnlessThePanesHaveTheSameCorrectionsAtEveryTime) {
   const auto version_of = [](Duration seam, uint64_t earlier, uint64_t later, uint64_t joined_later = 0) {
     const OpenStatus status{.versions = {{{.end = kStart + seam}, {earlier, 0, false}},
@@ -463,6 +528,50 @@ TEST_F(Decisions, ManySetsTakeInRestatementsTogetherUnlessAReaderWaits) {
   EXPECT_EQ(restate(2), 1);
   now += 1s;
   EXPECT_EQ(restate(2), 299);
+}
+
+TEST_F(Decisions, ABusyTableTakesInTheRestatementsOfErasuresAtRoundTimesUnlessAReaderWaits) {
+  const PaneSetId set = add_with_slice({1min, 10s}, {.panes = {{{kStart, kStart + 10s}, 1'000'000}}});
+  merger.set_demand(set, {.wants_changes = true});
+  const auto is_followed = [&](uint32_t number, uint32_t last_erasure) {
+    now += 1s;
+    clock.marks.restatements = {.issued = number, .done = number};
+    clock.marks.restatements.last_erasure = last_erasure;
+    const auto rounds = step();
+    if (rounds.contains(Lane::kFinals)) answer(rounds.at(Lane::kFinals));
+    return rounds.contains(Lane::kFinals);
+  };
+  EXPECT_TRUE(is_followed(1, 1));
+  EXPECT_FALSE(is_followed(2, 2));
+  EXPECT_TRUE(is_followed(3, 2));
+  EXPECT_FALSE(is_followed(4, 4));
+  EXPECT_TRUE(is_followed(5, 5));
+  EXPECT_FALSE(is_followed(6, 6));
+  merger.ask_for_restatement(set);
+  EXPECT_TRUE(is_followed(6, 6));
+}
+
+TEST_F(Decisions, ARoundForAnErasureThatFailsIsRepeatedBeforeTheNextRoundTime) {
+  const PaneSetId set = add_with_slice({1min, 10s}, {.panes = {{{kStart, kStart + 10s}, 1'000'000}}});
+  merger.set_demand(set, {.wants_changes = true});
+  clock.marks.restatements = {.issued = 1, .done = 1};
+  clock.marks.restatements.last_erasure = 1;
+  const PullPlanner::Round failing = step().at(Lane::kFinals);
+  merger.absorb(failing, std::unexpected(Error(sqlstate::kUnavailable, "a leader has moved")), moment());
+  merger.end(failing, moment());
+  now += 200ms;
+  EXPECT_TRUE(step().contains(Lane::kFinals));
+}
+
+TEST_F(Decisions, ABusySetRestsNoLongerOnceASubscriberWantsItsChanges) {
+  const PaneSetId set = add_with_slice({1min, 10s}, {.panes = {{{kStart, kStart + 10s}, 1'000'000}}});
+  clock.marks.restatements = {.issued = 1, .done = 1};
+  answer(step().at(Lane::kFinals));
+  now += 2s;
+  clock.marks.restatements = {.issued = 2, .done = 2};
+  EXPECT_FALSE(step().contains(Lane::kFinals));
+  merger.set_demand(set, {.wants_changes = true});
+  EXPECT_TRUE(step().contains(Lane::kFinals));
 }
 
 TEST_F(Decisions, OnlyStaleStretchesThatFinalsNeedAreReadAgainAndNoOtherSetWaits) {

@@ -7,7 +7,10 @@
 #include "column/flags.h"
 #include "expr/runners_up.h"
 #include "lsm/rows/keys.h"
+#include "window/merging/merged_panes.h"
+#include "window/panes/block_memo.h"
 #include "window/panes/slider.h"
+#include "window/panes/subset.h"
 #include "window/tests/model.h"
 
 namespace millrace::window {
@@ -219,7 +222,7 @@ TEST_P(LargePanes, LoseRecordsWithoutBeingCopiedOrAddedUpAgain) {
   for (const uint32_t shard : {0, 1}) {
     std::vector<PackedPane> half;
     half.reserve(copy.size());
-    for (const PackedPane& pane : copy) half.push_back(part_of(set_->def, pane, shard, 2));
+    for (const PackedPane& pane : copy) half.push_back(part_of(set_->def, pane, {shard, 2}));
     const Lines lines = totals(set_, half, window);
     of_halves.insert(of_halves.begin(), lines.begin(), lines.end() - (shard == 0 ? 0 : 1));
   }
@@ -239,6 +242,39 @@ TEST_P(LargePanes, LoseRecordsWithoutBeingCopiedOrAddedUpAgain) {
 }
 
 // A sum, an extreme, the last value, two kinds of DISTINCT and a percentile.
+// The first subset of a stretch searches its panes, and later ones take their cells from its sum.
+TEST_P(LargePanes, GiveSubsetsTheSameTotalsFromTheSumsOfAMemo) {
+  const Rows states = lsm::consecutive(set_->def.states.size());
+  BlockMemo memo(SIZE_MAX);
+  std::vector<SharedPanes> versions;  // They must outlive the memo's use.
+  size_t joined = 0;
+  for (size_t step = 0; step < 12; ++step) {
+    correct(random_.below(kStretches));
+    // A group that the sums of the other stretches have never heard of.
+    Record newcomer = random_record(random_, {});
+    newcomer.district = kGroups + static_cast<int32_t>(step);
+    store_->patch(pane_of(*set_, std::array{newcomer}, stretch(0)));
+    const Panes& panes = *versions.emplace_back(store_->snapshot());
+    Rows groups = rows_where(panes.keys.rows - 1, [&](size_t) { return random_.below(20) == 0; });
+    groups.push_back(panes.keys.rows - 1);
+    std::vector<TimeRange> windows;
+    for (size_t i = step % 3; i <= 2; ++i) windows.push_back(hull(stretch(i), stretch(i + 5)));
+
+    const Panes plain = Subset(panes.keys, groups, states).of(panes, {});
+    const BlockMemo::Use use(&memo);
+    const Panes summed =
+        Subset(panes.keys, groups, states).of_windows(panes, windows.front(), windows.back());
+    joined += summed.list.size() < 6 ? 1 : 0;
+    Slider of_plain = slider_of(*set_);
+    Slider of_summed = slider_of(*set_);
+    // Without the count of records, which a subset does not keep for the panes that it leaves out.
+    const auto rows = [](Lines lines) { return Lines(lines.begin(), lines.end() - 1); };
+    for (const TimeRange window : windows)
+      ASSERT_EQ(rows(totals(of_summed, summed, window)), rows(totals(of_plain, plain, window))) << step;
+  }
+  EXPECT_EQ(joined > 0, std::ranges::none_of(set_->def.states, lists_values));
+}
+
 INSTANTIATE_TEST_SUITE_P(Removals, LargePanes, testing::Values(2, 5, 7, 8, 9, 12));
 
 TEST(PackedPanes, TakeFewBytesAndKeepTheirCellsWhenGroupsAreRenumbered) {
@@ -302,6 +338,24 @@ TEST(Removals, SeldomReadAnExtremeAgainThatHasRunnersUp) {
   Outcomes outcomes;
   check_removals(extremes, true, 1000, outcomes);
   EXPECT_GT(outcomes.mended, 20 * (outcomes.read_again + 1));
+}
+
+TEST(Removal, IsPassedOverIfItsHistoryHasGoneSinceItWasPlanned) {
+  constexpr TimeRange kWindow{kStretch.begin, kStretch.begin + 15s};  // Of which only a part goes.
+  PaneSetDef def{.windows = {{15s, 15s}}, .keys = {col("district")}};
+  expr::plan_aggregate({"count"}, def.states, 0);
+  const auto set = std::make_shared<const PaneSet>(def);
+  const std::vector<Record> records{{.district = 1}, {.district = 2}};
+  const TimeRange sealed{kStretch.begin, kStretch.end + 1min};
+  MergedPanes panes(set, 1);
+  panes.apply({.kind = Edit::Kind::kStart, .sealed = sealed, .added = pane_of(*set, records)}, 0, false);
+  const Removal removal = plan_removal(panes.store(), *panes.holding().panes, kWindow,
+                                       pane_of(*set, std::span(records).first(1)), {.stored = kWindow})
+                              .value();
+  panes.apply({.kind = Edit::Kind::kUpdate, .sealed = sealed}, 0, false);
+  ASSERT_EQ(panes.holding().sealed.begin, kStretch.end);
+  panes.apply({.kind = Edit::Kind::kUpdate, .sealed = sealed, .removals = {removal}}, 0, false);
+  EXPECT_TRUE(panes.holding().panes->list.empty());
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // After a slowdown, a cluster goes back to the work that it did before.
+#include "window/merging/protocol.h"
+#include "window/sharing/sharing.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
@@ -130,6 +132,150 @@ TEST_P(SlowMachine, AddsNoScans) {
 // At a quarter of the speed, it has no time to spare.
 INSTANTIATE_TEST_SUITE_P(Slowness, SlowMachine, testing::Values(1, 3, 4));
 
+// With 16 nodes, each of these sets lives on one shard.
+class ScatteredSets : public SlowMachine {};
+
+TEST_F(ScatteredSets, ShareTheirScansAlsoAfterAMergerIsLostAndWritesHaveWaited) {
+  view_tuning.busy_slice_records /= 1000;
+  form(16);
+  for (const char* key : {"meter", "district", "tariff"}) {
+    for (const Duration size : {10s, 60s}) create({.window = {size, 10s}, .keys = {key}});
+  }
+  subscribe(0, all_views());
+  feed_with_stragglers(50s);
+  const auto scanned = [this] {
+    return std::array{metric("window_records_scanned_total"), std::ssize(records),
+                      metric("window_changes_scanned_total"), stragglers};
+  };
+  const auto before = scanned();
+  nodes[std::max<size_t>(merger_of(views[0].def), 1)].machine->kill();
+  // One meter's backlog, which makes one entry.
+  std::vector<Record> waited;
+  for (Duration ago = 20s; ago > 10s; ago -= 2ms, ++stragglers)
+    waited.emplace_back(random_record(world->random(), fed_through - ago)).meter = 2000;
+  write(waited, std::nullopt);
+  feed_with_stragglers(40s);
+  const auto after = scanned();
+  EXPECT_LT(after[0] - before[0], (after[1] - before[1] - std::ssize(waited)) * 11 / 10);
+  EXPECT_LT(after[2] - before[2], (after[3] - before[3]) * 5 / 2);
+  for (const TestView& view : views) expect_finals(view);
+}
+
+TEST_F(ScatteredSets, KeepTheirOpenPanesWhileSuspended) {
+  view_tuning.busy_slice_records /= 1000;
+  costs = {.cores = 2, .counted = {{"window_records_scanned_total", 20ms}}};
+  change_logs.kept_for = 20s;
+  form(16);
+  for (const char* key : {"meter", "district", "tariff"}) create({.window = {20s, 10s}, .keys = {key}});
+  for (const char* key : {"meter", "district"}) create({.window = {20s, 10s}, .keys = {key, "tariff"}});
+  create({.window = {20s, 10s}, .keys = {"meter", "district"}});
+  create({.window = {20s, 10s}});
+  subscribe(0, all_views());
+  feed_with_stragglers(50s);
+  std::set<PaneSetId> sets;
+  for (const TestView& view : views | std::views::drop(1))
+    sets.insert(unshared(compile(view.def, *table))->id);
+  const auto count = static_cast<uint32_t>(router->table(table->id)->shards.size());
+  const auto suspend = [&](uint32_t shard) -> Task<> {
+    for (;; co_await sleep(router->runtime(), 1s)) {
+      std::ignore = co_await partition::ask_role(
+          *router, table->id, partition::shard_group(shard), 1s, 2s,
+          [&] { return ShedLoad{{table->id, Shard{shard, count}}, true, sets}; });
+    }
+  };
+  const auto before = std::pair(metric("window_records_scanned_total"), std::ssize(records));
+  {
+    TaskScope tasks;
+    for (uint32_t shard = 0; shard < count; ++shard) tasks.spawn(suspend(shard));
+    feed_with_stragglers(20s);
+  }
+  feed_with_stragglers(50s);
+  EXPECT_LT(metric("window_records_scanned_total") - before.first,
+            (std::ssize(records) - before.second) * 3 / 2);
+  for (const TestView& view : views) expect_finals(view);
+}
+
+// The leaders that take over in the same failure would have to scan each slice that it lacks.
+class Successor : public SlowMachine {};
+
+TEST_P(Successor, GoesOnFromTheLastSliceThatItsMergerHad) {
+  view_tuning.busy_slice_records /= 1000;
+  form(5, 1, {.lateness = 30s});
+  const TestView& view = create({.window = {20s, 10s}, .keys = {"district"}});
+  subscribe(0, all_views());
+  feed_with_stragglers(50s + 1s * GetParam());
+  const auto slices_merged_in = [this](Duration duration) {
+    const int64_t before = metric("window_slices_merged_total");
+    feed_with_stragglers(duration);
+    return metric("window_slices_merged_total") - before;
+  };
+  const int64_t usual = slices_merged_in(20s);
+  const auto is_merger = [](const Node& node) {
+    return node.machine->runtime().metrics()["window_slices_merged_total"] > 0;
+  };
+  const auto victim = std::ranges::find_if(nodes.begin() + 1, nodes.end(), is_merger);
+  ASSERT_NE(victim, nodes.end());
+  victim->machine->kill();
+  // Followers ask for copies every few seconds.
+  EXPECT_LE(slices_merged_in(20s), usual + 1);
+  expect_finals(view);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, Successor, testing::Values(0, 3, 5, 8));
+
+// Two feeds work off a backlog of minutes, at unlike speeds and faster than the leaders can scan.
+class Backlog : public ClusterTest {
+ protected:
+  static constexpr Duration kLateness = 30s;
+  static constexpr Timestamp kBegin = sim::World::kStart - 4min;
+
+  struct Feed {
+    std::string name;
+    Duration step;  // Of event time, twice a second.
+    Timestamp through;
+  };
+
+  Task<> feed() {
+    for (TaskScope requests;; co_await sleep(router->runtime(), 500ms)) {
+      for (Feed& one : feeds) requests.spawn(send(one));
+    }
+  }
+
+  Task<> send(Feed& one) {
+    const Timestamp end = std::min(one.through + one.step, world->wall_time());
+    std::vector<Record> some;
+    for (; one.through < end; one.through += 25ms)
+      some.emplace_back(random_record(world->random(), one.through)).meter = ++meters % 2000;
+    records.insert(records.end(), some.begin(), some.end());
+    feed::Request request = client->begin(table, one.name);
+    co_await request.write(batch_of(some), feed::Request::kForever);
+    co_await request.finish({feed::Progress::Kind::kStated, end - kLateness});
+  }
+
+  std::array<Feed, 2> feeds{{{"north", 4s, kBegin}, {"south", 2500ms, kBegin + 1ms}}};
+  int64_t meters = 0;
+};
+
+TEST_F(Backlog, IsScannedLittleMoreThanOnce) {
+  costs = {.cores = 2, .counted = {{"window_records_scanned_total", 30ms}}};
+  costs_of[1] = {.cores = 2, .counted = {{"window_records_scanned_total", 60ms}}};
+  view_tuning.busy_slice_records /= 1000;
+  change_logs.open_rows_max = 2;
+  form(12, 1, {.lateness = kLateness});
+  create({.window = {20s, 5s}, .keys = {"meter"}});
+  create({.window = {1min, 10s}, .keys = {"district"}});
+  subscribe(0, all_views());
+  {
+    TaskScope tasks;
+    tasks.spawn(feed());
+    // The slowest leader needs 160 s if it scans each record once, and this long if it scans a quarter more.
+    world->run_for(4min);
+    EXPECT_LE(watermark() - told[views[0].def->id].final_through, 10s);
+  }
+  EXPECT_LT(metric("window_records_scanned_total"), std::ssize(records) * 5 / 4);
+  for (const TestView& view : views) expect_finals(view);
+}
+
 // Every slice has a leader that takes ten times as long as the others, and each has time to spare on average.
 class UnevenLeaders : public ClusterTest {
  protected:
@@ -209,9 +355,27 @@ TEST_F(UnevenLeaders, LeaveFinalsOnTime) {
 }
 
 TEST_F(UnevenLeaders, LetAMovedMergerCatchUpFromWhatTheyHaveScanned) {
+  const size_t victim = std::max<size_t>(merger_of(views[0].def), 1);
+  // Its successor is spared as the other mergers are.
+  for (const partition::ShardDef& shard : table->shards) {
+    if (std::ranges::count(shard.replicas, nodes[victim].machine->address()) == 0) continue;
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      if (std::ranges::count(shard.replicas, nodes[node].machine->address()) > 0) spared_until[node] = 1h;
+    }
+  }
+  run_unevenly_for(40s);
+  nodes[victim].machine->kill();
+  EXPECT_LE(run_unevenly_for(1min), 5s);
+  EXPECT_LE(run_unevenly_for(40s), 2s);
+  EXPECT_LT(metric("window_records_scanned_total"), std::ssize(records) * 101 / 100);
+  tasks.reset();
+  for (const TestView& view : views) expect_finals(view);
+}
+
+TEST_F(UnevenLeaders, LetAMovedMergerCatchUpEvenIfItIsAmongTheSlow) {
   run_unevenly_for(40s);
   nodes[std::max<size_t>(merger_of(views[0].def), 1)].machine->kill();
-  // The successor may be among the slow, and the heirs of its partitions have to read their slices again.
+  // The heirs of a stalled successor's partitions have to read their slices again.
   EXPECT_LE(run_unevenly_for(1min), 30s);
   EXPECT_LE(run_unevenly_for(40s), 2s);
   EXPECT_LT(metric("window_records_scanned_total"), std::ssize(records) * 11 / 10);

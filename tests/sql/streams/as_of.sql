@@ -285,7 +285,7 @@ CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(r, ts, '1 s') JOIN A
 CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(events, ts, '1 s') JOIN AS_OF(topology, ts) USING (meter) GROUP BY 1;
 > ERROR 0A000: a materialized view of "events" cannot join "topology", which is colocated with another table; use a dimension WITH (colocate_with = 'events'), or one without colocate_with
 CREATE MATERIALIZED VIEW v AS SELECT window_end, cents FROM (SELECT window_end FROM TUMBLE(r, ts, '1 s') GROUP BY 1) g, AS_OF(price, window_end);
-> ERROR 0A000: a materialized view can join only records with AS_OF, and not groups or another view's rows; join in the query that reads the table, or when you read the view
+> ERROR 0A000: a materialized view can join only records with AS_OF or PREVIOUS, and not groups or another view's rows; join in the query that reads the table, or when you read the view
 
 ALTER TABLE topology ADD COLUMN phase int;
 > ERROR 2BP01: new records would no longer put that field in column "extra", which is read by materialized view phases; drop the view, alter the table and create the view again, in one transaction

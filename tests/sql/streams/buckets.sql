@@ -63,3 +63,13 @@ SELECT id, max_by(id, kw) OVER (ORDER BY ts, id ROWS 1 PRECEDING) FROM r WHERE t
 > 7 | 6
 SELECT max_by(id) FROM r;
 > ERROR 42883: function max_by(integer) does not exist
+
+-- Arguments by name.
+SELECT time_bucket('1 day', t, timezone => 'Europe/Berlin'), time_bucket('1 day', t, origin => '2026-01-01 06:00Z'),
+  time_bucket('1 day', t, "offset" => '1 hour'), time_bucket('1 day', t, origin => '2026-01-01 06:00Z', zone => 'Asia/Tokyo'),
+  time_bucket(10, 17, "offset" => 2) FROM (SELECT timestamptz '2026-03-02 00:30Z' AS t) one;
+> 2026-03-01 23:00:00+00 | 2026-03-01 06:00:00+00 | 2026-03-01 01:00:00+00 | 2026-03-01 06:00:00+00 | 12
+SELECT time_bucket('1 day', now(), origin => interval '1 hour');
+> ERROR 42804: a value of type timestamp with time zone is needed, but the expression is of type interval
+SELECT time_bucket('1 day', now(), start => now());
+> ERROR 42883: time_bucket takes a width and a time, and then timezone, origin or "offset" by name

@@ -171,6 +171,13 @@ CREATE MATERIALIZED VIEW solar_daily AS
 > CREATE MATERIALIZED VIEW
 COMMIT;
 > COMMIT
+CREATE VIEW solar_before AS
+  SELECT p.extra ->> 'tilt' FROM solar s JOIN PREVIOUS(solar, s.ts, within => '1 hour') p USING (meter);
+> CREATE VIEW
+ALTER TABLE solar ADD COLUMN amps int;
+> ALTER TABLE
+ALTER TABLE solar ADD COLUMN tilt int;
+> ERROR 2BP01: new records would no longer put that field in column "extra", which is read by view solar_before; drop the view, alter the table and create the view again, in one transaction
 
 -- A plain view over records is optimized with the query that reads it.
 CREATE VIEW recent AS SELECT * FROM c WHERE kw > 0;

@@ -146,9 +146,9 @@ ALTER TABLE t ADD IF NOT EXISTS j int, RESET (lateness);
 > ALTER TABLE
 > WARNING: column "j" already exists, skipping
 ALTER INDEX t_pkey RENAME TO s;
-> ERROR 0A000: RENAME of anything but a schema, a table, a table's column or a view is not supported
+> ERROR 0A000: RENAME of anything but a schema, a table, a table's column, a view or a policy is not supported
 DROP FUNCTION f(int);
-> ERROR 0A000: DROP of anything but a schema, table, view, subscription, publication or user is not supported
+> ERROR 0A000: DROP of anything but a schema, table, view, policy, subscription, publication or user is not supported
 DROP TABLE IF EXISTS public.u, t, nothing CASCADE;
 > DROP TABLE
 > WARNING: relation "nothing" does not exist, skipping

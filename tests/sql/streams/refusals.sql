@@ -119,3 +119,26 @@ WITH once AS MATERIALIZED (TABLE twice) TABLE once EXCEPT TABLE once;
 > SELECT 0
 COMMIT;
 > COMMIT
+-- What is left out of time and bytea.
+SELECT timetz '10:00+02';
+> ERROR 0A000: type "timetz" is not supported
+SELECT time(3) '10:00';
+> ERROR 0A000: type "time" with a length or precision is not supported
+SELECT localtime(3);
+> ERROR 0A000: function localtime_n() is not supported
+SELECT time '10:00' AT TIME ZONE 'UTC';
+> ERROR 0A000: AT TIME ZONE of a time, which gives a timetz, is not supported
+SELECT time 'now';
+> ERROR 0A000: the date/time value "now" is not supported
+SELECT (time '10:00', time '11:00') OVERLAPS (time '10:30', time '12:00');
+> ERROR 0A000: function overlaps(time without time zone, time without time zone, time without time zone, time without time zone) is not supported
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY time '10:00');
+> ERROR 0A000: percentile_cont of intervals is not supported
+SELECT bytea 'a' LIKE 'a';
+> ERROR 0A000: LIKE on bytea is not supported
+SELECT convert_to('a', 'LATIN1');
+> ERROR 0A000: the encoding "LATIN1" is not supported: only UTF8 is
+SELECT "quantile of"(bytea 'no sketch', 0.5);
+> ERROR 0A000: function quantile of(bytea, numeric) is not supported
+SET bytea_output = 'escape';
+> ERROR 0A000: bytea_output = escape is not supported

@@ -92,8 +92,8 @@ UPDATE t SET n = 0;
 > ERROR 55000: records of "t" cannot be changed in time that frozen_before, allowed_lateness or retention has closed; leave them out by a condition on "ts"
 ALTER TABLE t SET (partitions = 8);
 > ERROR 0A000: changing a table's partitions is not supported
-ALTER TABLE t DROP COLUMN n;
-> ERROR 0A000: ALTER TABLE other than ADD COLUMN, RENAME, and SET or RESET on a stream table, is not supported
+ALTER TABLE t ALTER COLUMN n TYPE text;
+> ERROR 0A000: ALTER TABLE other than ADD COLUMN, DROP COLUMN, RENAME, and SET or RESET on a stream table, is not supported
 CALL pause_merges('1 second');
 > CALL
 CALL pause_merges('2 days');

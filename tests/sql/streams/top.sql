@@ -77,11 +77,11 @@ CREATE MATERIALIZED VIEW v AS SELECT row_number() OVER (PARTITION BY window_end)
 CREATE MATERIALIZED VIEW v AS SELECT * FROM (SELECT rank() OVER (ORDER BY id) FROM TUMBLE(t, ts, '1 s') GROUP BY window_end, id) q WHERE rank = 1;
 > ERROR 0A000: a ranking without PARTITION BY window_start or window_end in a materialized view is not supported
 CREATE MATERIALIZED VIEW v AS SELECT lag(id) OVER (PARTITION BY window_end) FROM TUMBLE(t, ts, '1 s') GROUP BY window_end, id;
-> ERROR 0A000: a window function other than one row_number() or rank() in a materialized view is not supported
+> ERROR 0A000: lag() or lead() in a materialized view is not supported, since the other row may be any distance away; compare windows in a plain view over this one, or, for a key's previous record, write SELECT ... FROM t r LEFT JOIN PREVIOUS(t, r.ts, within => '1 hour') p USING (id)
 CREATE MATERIALIZED VIEW v AS SELECT rank() OVER (PARTITION BY window_end) FROM TUMBLE(t, ts, '1 s') GROUP BY window_end, id LIMIT 1;
 > ERROR 0A000: ordering or ranking twice in a materialized view is not supported
 CREATE MATERIALIZED VIEW v AS SELECT * FROM TUMBLE(t, ts, '1 s') ORDER BY kw LIMIT 1;
-> ERROR 0A000: a materialized view without GROUP BY window_start or window_end is not supported
+> ERROR 0A000: ORDER BY, LIMIT or a window function in a materialized view without GROUP BY is not supported; for each window's top records, write SELECT ... FROM TUMBLE(t, ts, '1 minute') GROUP BY window_end, id, ts ORDER BY max(...) DESC LIMIT 10; for each key's latest, CREATE VIEW latest AS SELECT DISTINCT ON (id) * FROM t WHERE ts > now() - INTERVAL '1 day' ORDER BY id, ts DESC
 CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM (SELECT id FROM TUMBLE(t, ts, '1 s') GROUP BY window_end, id) q;
 > ERROR 0A000: grouping twice in a materialized view is not supported
 CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(t, ts, '1 s') GROUP BY 1, id ORDER BY 1 DESC LIMIT 10;

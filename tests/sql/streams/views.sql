@@ -53,7 +53,13 @@ SELECT view_name, table_name FROM millrace.views;
 SELECT count(*) FROM subscribe('load');
 > ERROR 0A000: sorting or aggregating subscribe(), which never ends, is not supported
 CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r;
-> ERROR 0A000: a materialized view that is not directly over HOP or TUMBLE of a stream table or materialized view is not supported
+> ERROR 0A000: a materialized view that aggregates without HOP or TUMBLE is not supported, since only a window becomes final; write SELECT window_start, ... FROM TUMBLE(r, ts, '1 hour') GROUP BY window_start, ..., which also replaces time_bucket and date_trunc; for a total over all time, sum that view in a plain CREATE VIEW
+REFRESH MATERIALIZED VIEW CONCURRENTLY load;
+> REFRESH MATERIALIZED VIEW
+REFRESH MATERIALIZED VIEW load WITH NO DATA;
+> ERROR 0A000: WITH NO DATA is not supported
+REFRESH MATERIALIZED VIEW r;
+> ERROR 42809: "r" is not a materialized view
 CREATE MATERIALIZED VIEW v AS SELECT site FROM TUMBLE(r, ts, '1 s') GROUP BY site;
 > ERROR 0A000: a materialized view without GROUP BY window_start or window_end is not supported
 CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(r, ts, '1 s') WHERE ts < now() GROUP BY 1;

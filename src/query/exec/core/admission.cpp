@@ -21,6 +21,7 @@ Admission::Admission(Runtime& runtime)
       waiting_(runtime.metrics()["queries_waiting"]),
       queries_(runtime, kRunningMax, kRunningMax / 2, waiting_),
       trials_(runtime, kTrialsMax, 0, waiting_),
+      limited_(runtime, SIZE_MAX, 0, runtime.metrics()["queries_at_limit"]),
       cheap_jobs_(runtime, runtime.worker_count(), kCheapTurnMax, runtime.metrics()["query_jobs_waiting"]),
       // One more, so that a worker has a job while the loop hands out its next.
       dear_jobs_(runtime, runtime.worker_count() + 1, kDearTurnMax, runtime.metrics()["query_jobs_waiting"]) {
@@ -41,14 +42,31 @@ Task<Admission::Turn> Admission::enter_trial(std::string user) {
   return trials_.enter(std::move(user));
 }
 
+Task<Admission::Turn> Admission::enter_within_limit(std::string user, size_t queries_max) {
+  if (limited_.waiting_of(user) >= kWaitingMax)
+    throw Error(sqlstate::kUnavailable, "{} of your queries are already waiting on this node", kWaitingMax);
+  return limited_.enter(std::move(user), queries_max);
+}
+
 Task<Duration> Admission::run_job(MemoryPtr query, std::function<void()> work) {
   JobQueue& queue = query->time_taken < kCheapTime ? cheap_jobs_ : dear_jobs_;
   const auto turn = co_await queue.enter(query->allowance().user, query->time_taken);
-  const Duration took = co_await offload_stoppable(runtime_, Priority::kScan, [work = std::move(work)] {
+  auto job = [work = std::move(work), usage = query->usage()] {
     const Duration before = processor_time();
-    work();
-    return processor_time() - before;
-  });
+    const auto count = [&] {
+      const Duration spent = processor_time() - before;
+      usage->processor_micros += spent.count();
+      return spent;
+    };
+    try {
+      work();
+    } catch (...) {
+      count();  // A job that is stopped may have been the longest.
+      throw;
+    }
+    return count();
+  };
+  const Duration took = co_await offload_stoppable(runtime_, Priority::kScan, std::move(job));
   turn->charge(took);
   query->time_taken += std::max(took, kJobTimeMin);
   co_return took;

@@ -25,11 +25,14 @@ class Admission {
   bool has_turn_for(const std::string& user) const { return queries_.has_place_for(user); }
   Task<Turn> enter(std::string user);
   Task<Turn> enter_trial(std::string user);
+  // Ahead of those, for a user who has a limit. Only their own queries make them wait here, or fill the
+  // queue.
+  Task<Turn> enter_within_limit(std::string user, size_t queries_max);
 
   // Runs a job of any query on one of this node's workers, as offload_stoppable() would. Jobs wait here, and
   // not in the workers' queue. Cheap and dear queries have places of their own, so neither wait for the
-  // others. Returns the job's processor time, which is added to QueryMemory::time_taken and to the user's
-  // share.
+  // others. Returns the job's processor time, which is added to QueryMemory::time_taken, to the query log and
+  // to the user's share.
   Task<Duration> run_job(MemoryPtr query, std::function<void()> work);
 
  private:
@@ -39,6 +42,7 @@ class Admission {
   Metrics::Value& waiting_;
   FairQueue queries_;
   FairQueue trials_;
+  FairQueue limited_;
   JobQueue cheap_jobs_;
   JobQueue dear_jobs_;
 };

@@ -9,8 +9,14 @@ bool FairQueue::has_place_for(const std::string& user) const {
   return known == users_.end() ? has_place_for(User()) : has_place_for(known->second);
 }
 
-Task<FairQueue::Turn> FairQueue::enter(std::string user) {
+size_t FairQueue::waiting_of(const std::string& user) const {
+  const auto known = users_.find(user);
+  return known == users_.end() ? 0 : known->second.line.size();
+}
+
+Task<FairQueue::Turn> FairQueue::enter(std::string user, size_t held_max) {
   const auto entry = users_.try_emplace(std::move(user), User{.last_served = ++served_}).first;
+  entry->second.held_max = held_max;
   const Future<> admitted(runtime_);
   const auto place = entry->second.line.insert(entry->second.line.end(), admitted);
   ++waiting_;
@@ -35,7 +41,7 @@ void FairQueue::admit() {
   while (true) {
     User* next = nullptr;
     for (auto& [name, user] : users_) {
-      if (user.line.empty()) continue;
+      if (user.line.empty() || user.held >= user.held_max) continue;
       if (!next || std::pair(user.held, user.last_served) < std::pair(next->held, next->last_served))
         next = &user;
     }

@@ -18,12 +18,14 @@ class FairQueue {
       : runtime_(runtime), places_(places), spare_(spare), waiting_(waiting) {}
 
   bool has_place_for(const std::string& user) const;
-  // The place is held for as long as the result lives.
-  Task<Turn> enter(std::string user);
+  size_t waiting_of(const std::string& user) const;
+  // The place is held for as long as the result lives. From now on, the user gets at most `held_max`.
+  Task<Turn> enter(std::string user, size_t held_max = SIZE_MAX);
 
  private:
   struct User {
     size_t held = 0;
+    size_t held_max = SIZE_MAX;
     uint64_t last_served = 0;  // Or when they came.
     std::list<Future<>> line;
   };

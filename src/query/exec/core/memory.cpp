@@ -23,8 +23,9 @@ size_t QueryPool::batch_bytes_max(size_t columns) const {
                    columns * kColumnBytesMin});
 }
 
-QueryMemory::QueryMemory(std::shared_ptr<QueryPool> pool, const Allowance& asked)
-    : pool_(std::move(pool)), allowance_(asked) {
+QueryMemory::QueryMemory(std::shared_ptr<QueryPool> pool, const Allowance& asked,
+                         std::shared_ptr<Usage> usage)
+    : pool_(std::move(pool)), allowance_(asked), usage_(std::move(usage)) {
   ++pool_->queries;
   allowance_.memory_bytes = std::min(asked.memory_bytes, pool_->budget.queries_bytes_max() / 4 * 3);
   allowance_.work_bytes = std::min(asked.work_bytes, allowance_.memory_bytes / 3);

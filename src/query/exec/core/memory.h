@@ -6,6 +6,7 @@
 
 #include "base/runtime.h"
 #include "base/spill_space.h"
+#include "query/exec/core/usage.h"
 
 namespace millrace::query {
 
@@ -16,6 +17,8 @@ struct Allowance {
   uint64_t work_bytes = UINT64_MAX;    // Past this one operator spills.
   bool may_spill = true;               // Rows that spill wait for the end of the input, if there is one.
   std::string user;                    // Whose turns it takes.
+  Since<8> since_8;
+  StatementId statement;  // That its cost counts for.
 };
 
 // What all queries on a node draw on.
@@ -39,10 +42,12 @@ struct QueryPool {
 // One query's share. Thread-safe.
 class QueryMemory {
  public:
-  QueryMemory(std::shared_ptr<QueryPool> pool, const Allowance& asked);
+  QueryMemory(std::shared_ptr<QueryPool> pool, const Allowance& asked,
+              std::shared_ptr<Usage> usage = std::make_shared<Usage>());
   ~QueryMemory() { --pool_->queries; }
 
   const Allowance& allowance() const { return allowance_; }
+  const std::shared_ptr<Usage>& usage() const { return usage_; }
   size_t limit_bytes() const { return allowance_.memory_bytes; }
   size_t work_bytes() const { return allowance_.work_bytes; }
   // How much of its pages stay in memory.
@@ -67,6 +72,7 @@ class QueryMemory {
 
   std::shared_ptr<QueryPool> pool_;
   Allowance allowance_;
+  std::shared_ptr<Usage> usage_;
   std::atomic<size_t> used_bytes_ = 0;
   std::atomic<size_t> peak_bytes_ = 0;
   std::atomic<size_t> page_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include "expr/rewrite.h"
 #include "query/parse/errors.h"
+#include "query/plan/implied_equalities.h"
 #include "query/plan/plan.h"
 
 namespace millrace::query {
@@ -12,10 +13,12 @@ JoinKeys::JoinKeys(const Join& join, uint32_t left_width) : sure_count_(join.lef
   right.values = join.right_keys;
   if (join.kind != Join::Kind::kAny) {
     for (const Expr& term : expr::conjuncts(join.condition)) {
-      if (const auto pair =
-              as_join_key(term.is_call(expr::kUnlessFailing) ? term.args[0] : term, left_width)) {
-        left.values.push_back(pair->first);
-        right.values.push_back(pair->second);
+      for (const Expr& equality :
+           implied_equalities(term.is_call(expr::kUnlessFailing) ? term.args[0] : term)) {
+        if (const auto pair = as_join_key(equality, left_width)) {
+          left.values.push_back(pair->first);
+          right.values.push_back(pair->second);
+        }
       }
     }
   }

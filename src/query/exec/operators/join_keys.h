@@ -7,7 +7,8 @@
 namespace millrace::query {
 
 // The planner leaves an equality in the condition if it can fail on rows that earlier terms rule out. Such
-// equalities are tentative keys: each serves until it does fail.
+// equalities are tentative keys: each serves until it does fail. So are those that the condition only
+// implies, as IS NOT DISTINCT FROM does.
 //
 // An error in another key counts only once the other side has shown a row with keys. Until then the rows that
 // came with it have NULL keys, and so no match.

@@ -8,6 +8,7 @@
 #include "column/runs.h"
 #include "expr/columns.h"
 #include "query/parse/errors.h"
+#include "query/plan/previous.h"
 
 namespace millrace::query {
 namespace {
@@ -101,6 +102,7 @@ Column WindowFunction::compute(uint32_t begin, uint32_t end) {
   auto add = &WindowFunction::add_position;
   if (call_.name == "ntile") add = &WindowFunction::add_tile;
   if (call_.name == "lag" || call_.name == "lead") return neighbours(begin, end);
+  if (call_.name == kPreviousCall) return predecessors(begin, end);
   if (call_.name.ends_with("_value")) add = &WindowFunction::add_from_frame;
   ColumnBuilder out(call_.type);
   for (uint32_t row = begin; row < end; ++row) (this->*add)(row, out);
@@ -219,6 +221,23 @@ Column WindowFunction::neighbours(uint32_t begin, uint32_t end) const {
     args_[1].is_null(row) ? out.add_null() : out.append(args_[2], row, row + 1);
   }
   out.append(args_[0], found);
+  return out.view();
+}
+
+Column WindowFunction::predecessors(uint32_t begin, uint32_t end) const {
+  const std::span<const int64_t> times = block_.order_values.front().as<int64_t>();
+  const int64_t within = args_[1].as<int64_t>()[0];
+  const auto has_one = [&](uint32_t row) {
+    return row > 0 && block_.partition_of[row - 1] == block_.partition_of[row] &&
+           times[row] - within <= times[row - 1];
+  };
+  ColumnBuilder out(call_.type);
+  for (uint32_t row = begin; row < end;) {
+    const uint32_t first = row;
+    const bool is_found = has_one(row);
+    while (row < end && has_one(row) == is_found) ++row;
+    is_found ? out.append(args_[0], first - 1, row - 1) : out.add_nulls(row - first);
+  }
   return out.view();
 }
 

@@ -42,6 +42,7 @@ class WindowFunction {
   void add_tile(uint32_t row, ColumnBuilder& out) const;
   void add_from_frame(uint32_t row, ColumnBuilder& out) const;
   Column neighbours(uint32_t begin, uint32_t end) const;
+  Column predecessors(uint32_t begin, uint32_t end) const;
   Column aggregate(uint32_t begin, uint32_t end);
 
   const WindowCall& call_;

@@ -126,6 +126,7 @@ class FragmentWorker {
     if (!batch) return reader_.reset();
     if (batch->rows == 0) return;
     work_->rows_scanned += batch->rows;
+    work_->memory->usage()->rows_read += batch->rows;
     if (const size_t scanned = batch->rows; work_->wanted_series) {
       batch = work_->wanted_series->thin_out(std::move(*batch), partition_, dimensions_);
       work_->lookups_spared += scanned - batch->rows;

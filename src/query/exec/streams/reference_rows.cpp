@@ -1,5 +1,6 @@
 #include "query/exec/streams/reference_rows.h"
 
+#include "column/dropped.h"
 #include "expr/rewrite.h"
 #include "query/engine.h"
 #include "query/exec/streams/sources.h"
@@ -158,6 +159,10 @@ class FollowingStream : public Stream {
     if (!table || !std::ranges::equal(table->columns | std::views::take(columns.size()), columns, same))
       throw Error(sqlstate::kUndefinedTable, "table \"{}\" has been dropped", name);
     if (table == source->reference_table) return false;
+    for (size_t column = 0; column < columns.size(); ++column) {
+      if (is_dropped(table->columns[column]) && !is_dropped(source->reference_table->columns[column]))
+        throw lost_column(name);
+    }
     *source = reference_rows(table, columns.size());
     return true;
   }
@@ -263,6 +268,10 @@ Opaque reference_rows(std::shared_ptr<const catalog::ReferenceTable> table, size
   Batch rows = table->rows;
   rows.columns.resize(width);
   return {.label = table->name, .open = [rows](Run&) { return open_rows(rows); }, .reference_table = table};
+}
+
+Error lost_column(std::string_view table) {
+  return {sqlstate::kChangedMeanwhile, "a column of \"{}\" has been dropped; run the query again", table};
 }
 
 void follow_reference_tables(Plan& plan) {

@@ -12,4 +12,7 @@ Opaque reference_rows(std::shared_ptr<const catalog::ReferenceTable> table, size
 // arrives. Other plans stay as they are.
 void follow_reference_tables(Plan& plan);
 
+// Ends a subscription that is joined with the table.
+Error lost_column(std::string_view table);
+
 }  // namespace millrace::query

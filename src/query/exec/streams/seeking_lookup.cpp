@@ -1,7 +1,9 @@
 // AS_OF for rows that are not in the dimension's partitions, or that keep coming.
+#include "catalog/model/column_changes.h"
 #include "column/builder.h"
 #include "expr/rewrite.h"
 #include "query/engine.h"
+#include "query/exec/streams/reference_rows.h"
 #include "query/exec/streams/sources.h"
 
 namespace millrace::query {
@@ -28,7 +30,10 @@ class SeekingLookup : public Stream {
       holding_.set(0);
       const Batch rows = co_await take_input();
       if (rows.rows == 0) break;
-      if (lookup_.is_live) co_await run_.rights->check();
+      if (lookup_.is_live) {
+        co_await run_.rights->check();
+        check_columns_remain();
+      }
       Lookup lookup = lookup_;
       const Batch found = co_await collect(run_, dimension_rows_for(rows), holding_);
       lookup.held = Lookup::Held{found};
@@ -38,6 +43,15 @@ class SeekingLookup : public Stream {
   }
 
  private:
+  // Newer rows would have NULL in a column that has been dropped.
+  void check_columns_remain() const {
+    const std::shared_ptr<const catalog::State> state = run_.engine.catalog.state();
+    for (const uint32_t column : lookup_.columns) {
+      if (catalog::is_dropped_column(*state, lookup_.dimension, column))
+        throw lost_column(state->name_of(lookup_.dimension).value());
+    }
+  }
+
   // The first batch goes alone, since it may be all that is wanted. A subscription never waits for more.
   Task<Batch> take_input() {
     const auto rows = std::make_shared<BatchBuilder>(types_);

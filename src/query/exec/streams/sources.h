@@ -27,6 +27,8 @@ std::unique_ptr<Stream> open_recursion(Run& run, Recursion recursion);
 
 // Gives the windows in order: the view's columns, then window_status and missing_feeds.
 std::unique_ptr<Stream> open_view(Run& run, window::ReadRequest request);
+// One value: the time from which retention has left the view's windows whole. It warns as open_view() does.
+std::unique_ptr<Stream> open_start_of_view(Run& run, window::ViewPtr view);
 
 // Its columns end with the window's edges, and then with `restatement` and `whole`.
 inline constexpr size_t kEdgeColumns = 2;

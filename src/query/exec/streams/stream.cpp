@@ -10,6 +10,7 @@
 #include "query/optimize/view_read.h"
 #include "query/parse/errors.h"
 #include "query/parse/overloaded.h"
+#include "query/plan/view_start.h"
 
 namespace millrace::query {
 namespace {
@@ -114,7 +115,9 @@ class PlanStream : public Stream {
   Task<std::optional<Batch>> next() override {
     co_await prepare();
     if (!rows_) rows_ = co_await connect();
-    co_return co_await rows_->next();
+    std::optional<Batch> rows = co_await rows_->next();
+    for (const std::shared_ptr<Stream>& start : checked_starts_) co_await start->next();
+    co_return rows;
   }
 
  private:
@@ -149,6 +152,12 @@ class PlanStream : public Stream {
 
   // An error in its data waits for a row that reaches the subquery.
   Task<Expr> value_of(Plan subquery) {
+    if (const auto* source = std::get_if<Opaque>(&subquery.source);
+        source && (source->label == kViewStart || source->label == kCheckedViewStart)) {
+      const std::shared_ptr<Stream> start = source->open(run_);
+      if (source->label == kCheckedViewStart) checked_starts_.push_back(start);
+      co_return expr::constant((co_await start->next()).value().columns[0]);
+    }
     const Type type = subquery.types.front();
     try {
       const Batch rows = co_await collect(run_, std::move(subquery), holding_);
@@ -182,6 +191,7 @@ class PlanStream : public Stream {
     co_await right->prepare();
     std::optional<Fragment> partner;
     if (takes_partner) partner = partner_for(plan_, position, right->plan_);
+    if (partner) std::ranges::copy(right->checked_starts_, std::back_inserter(checked_starts_));
     co_await take_right_side(run_, std::move(right), join, holding_, std::move(partner));
     join.settle();
   }
@@ -245,6 +255,7 @@ class PlanStream : public Stream {
 
   Run& run_;
   Plan plan_;
+  std::vector<std::shared_ptr<Stream>> checked_starts_;  // See kCheckedViewStart.
   Holding holding_;
   bool prepared_ = false;
   std::unique_ptr<Stream> rows_;

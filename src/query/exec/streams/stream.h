@@ -33,6 +33,8 @@ struct Run {
   Duration waited_for_turn{};                              // For its present one.
   std::map<uint32_t, Expr> scalars;  // What each Plan::Scalar has last given, by its parameter.
   std::optional<Error> eviction;     // Of one of its subscriptions. No row that is at hand may then be given.
+  // When its subscription last had events to work on. Nothing while that waits for more.
+  std::optional<Instant> working_since;
 };
 
 // Lives on the event loop, and leaves real work to the workers.

@@ -7,13 +7,14 @@
 #include "base/handle.h"
 #include "column/builder.h"
 #include "format/print.h"
+#include "partition/clock/client.h"
 #include "query/engine.h"
 #include "query/exec/core/page.h"
 #include "query/exec/streams/sources.h"
 #include "query/exec/streams/subscription_source.h"
 #include "query/parse/errors.h"
-#include "window/definition/cursor.h"
 #include "window/definition/plan.h"
+#include "window/subscribe/empty_finals.h"
 
 namespace millrace::query {
 namespace {
@@ -27,6 +28,41 @@ Expr text_or_null(std::string_view text) { return text.empty() ? expr::null(expr
 Expr listed(std::span<const std::string> feeds) {
   return text_or_null(fmt::format("{}", fmt::join(feeds, ",")));
 }
+
+// Gives the start once. Whenever it is asked for more, it checks that the cutoff has not passed that since.
+class ViewStart : public Stream {
+ public:
+  ViewStart(Run& run, window::ViewPtr view) : run_(run), view_(std::move(view)) {}
+
+  Task<std::optional<Batch>> next() override {
+    if (from_) {
+      co_await check();
+      co_return std::nullopt;
+    }
+    const window::WholeWindows whole = co_await run_.engine.windows.whole_windows(view_);
+    if (!whole.warning.empty()) run_.warn(Error(code::kWarning, "{}", whole.warning));
+    from_ = whole.from;
+    Batch start{.rows = 1};
+    add_constant(start, expr::constant(expr::kTimestamp, micros(whole.from)));
+    co_return start;
+  }
+
+ private:
+  // The clock has every cutoff before any partition does. This node's copy of it may not.
+  Task<> check() {
+    const Timestamp cutoff =
+        (co_await partition::read_clock(run_.engine.router(), view_->table)).marks.cutoff;
+    if (cutoff > kBeginningOfTime && view_->whole_from(cutoff) > *from_) {
+      throw Error(sqlstate::kUnavailable,
+                  "retention removed records of view \"{}\" while it was being read; read it again",
+                  view_->name);
+    }
+  }
+
+  Run& run_;
+  window::ViewPtr view_;
+  std::optional<Timestamp> from_;
+};
 
 class ViewStream : public Stream {
  public:
@@ -74,6 +110,7 @@ class ViewStream : public Stream {
         run_.warn(Error(code::kWarning, "{}", cut));
     }
     if (!result) co_return std::nullopt;
+    run_.memory->usage()->rows_read += result->rows.rows;
     result->rows.columns.resize(view_->columns.size());
     add_constant(result->rows, expr::text(name_of(result->status)));
     add_constant(result->rows, listed(result->missing_feeds));
@@ -160,8 +197,8 @@ class SubscriptionStream : public Stream {
  public:
   SubscriptionStream(Run& run, window::SubscribeRequest request, bool gives_empty_finals)
       : run_(run),
-        gives_empty_finals_(gives_empty_finals),
-        through_(request.after.empty() ? request.from : window::Cursor::parse(request.after[0]).through),
+        empty_finals_(request,
+                      gives_empty_finals ? std::set<uint32_t>() : std::set{request.views.front()->id}),
         outputs_(window::parse_plan(request.views.front()->plan).outputs),
         subscription_(run.engine.windows.subscribe(std::move(request))) {
     tasks_.spawn(await_eviction());
@@ -169,13 +206,14 @@ class SubscriptionStream : public Stream {
 
   Task<std::optional<Batch>> next() override {
     while (ready_.empty()) {
+      run_.working_since.reset();
       std::vector<window::EventPtr> events = co_await subscription_->next();
       co_await run_.rights->check();
+      run_.working_since = run_.engine.runtime().now();
       window::hide_records(events, *run_.rights);
+      empty_finals_.drop_from(events);
       for (const window::EventPtr& event : events) {
-        if (event->type != window::Event::Type::kProgress && !is_left_out(*event)) take(*event);
-        if (!gives_empty_finals_ && !event->cursor.empty())
-          through_ = window::Cursor::parse(event->cursor).through;
+        if (event->type != window::Event::Type::kProgress) take(*event);
       }
     }
     Batch rows = std::move(ready_.front());
@@ -192,14 +230,6 @@ class SubscriptionStream : public Stream {
     } catch (const Error& error) {
       run_.eviction = error;
     }
-  }
-
-  // A window's first message takes nothing back.
-  bool is_left_out(const window::Event& event) const {
-    if (gives_empty_finals_ || !event.whole || event.error || event.rows.rows > 0 || last_row_.rows > 0)
-      return false;
-    return event.revision == 1 &&
-           (event.status == window::Status::kFinal || (through_ && event.window.end > *through_));
   }
 
   // A large window's last part may be empty, so each part's last row waits to see if it gets the cursor.
@@ -237,6 +267,7 @@ class SubscriptionStream : public Stream {
 
   void add_rows(const window::Event& event, Batch rows, bool removed, bool ends_event) {
     if (rows.rows == 0) return;
+    run_.memory->usage()->rows_read += rows.rows;
     rows.columns.resize(outputs_.size());  // The view may have been replaced by one with more.
     add_constant(rows,
                  expr::text(event.type == window::Event::Type::kChanged ? "changed" : name_of(event.status)));
@@ -260,8 +291,7 @@ class SubscriptionStream : public Stream {
   }
 
   Run& run_;
-  bool gives_empty_finals_;
-  std::optional<Timestamp> through_;  // The subscriber has had no window that ends later.
+  window::EmptyFinals empty_finals_;
   std::vector<Expr> outputs_;
   std::unique_ptr<window::Subscription> subscription_;
   std::deque<Batch> ready_;
@@ -277,6 +307,10 @@ std::unique_ptr<Stream> open_view(Run& run, window::ReadRequest request) {
   auto windows = std::make_unique<ViewStream>(run, std::move(request));
   if (!in_parts) return windows;
   return std::make_unique<SpillingWindows>(run, std::move(windows));
+}
+
+std::unique_ptr<Stream> open_start_of_view(Run& run, window::ViewPtr view) {
+  return std::make_unique<ViewStart>(run, std::move(view));
 }
 
 Schema subscription_columns(const catalog::ViewDef& view) {

@@ -1,0 +1,114 @@
+#include "query/command/column_readers.h"
+
+#include "catalog/model/relations.h"
+#include "column/dropped.h"
+#include "query/bind/stored_query.h"
+#include "query/bind/stored_text.h"
+#include "query/command/views.h"
+#include "window/definition/attribute.h"
+
+namespace millrace::query {
+namespace {
+
+class Search {
+ public:
+  Search(Environment environment, uint32_t table, uint32_t column)
+      : environment_(std::move(environment)), table_(table), column_(column) {
+    // Nobody's rights matter here.
+    catalog::State open = *environment_.catalog;
+    open.users.clear();
+    open.secured = false;
+    open.row_security.clear();
+    environment_.catalog = std::make_shared<const catalog::State>(open);
+    if (const partition::TablePtr found = catalog::find(open.tables, table)) {
+      partition::TableDef narrowed = *found;
+      narrowed.schema[column] = as_dropped(narrowed.schema[column]);
+      catalog::put(open.tables, std::move(narrowed));
+    }
+    without_column_ = std::make_shared<const catalog::State>(std::move(open));
+  }
+
+  std::vector<std::string> readers() const {
+    std::vector<std::string> names;
+    for (const auto& [name, view] : environment_.catalog->views) {
+      if (view->source == 0 && catalog::depends_on(*view, table_) && (is_in_plan(*view) || is_in_text(*view)))
+        names.push_back(name);
+    }
+    for (const auto& [name, view] : environment_.catalog->plain_views) {
+      if (catalog::depends_on(*view, table_) && is_in_text(*view)) names.push_back(name);
+    }
+    return names;
+  }
+
+ private:
+  bool is_in_plan(const catalog::ViewDef& view) const {
+    window::ViewPlan plan = window::parse_plan(view.plan);
+    bool is_read = false;
+    const auto look_at = [&](const Expr& node) {
+      if (node.is_column()) {
+        is_read |= view.table == table_ && node.index == column_ && column_ < plan.table_columns;
+      } else if (window::is_attribute(node)) {
+        const auto [join, column, type] = window::Attribute::of(node);
+        is_read |= column == column_ &&
+                   table_ == (join.reach > 0us ? view.table : view.dimensions.at(join.dimension));
+      }
+    };
+    window::for_each_input(plan, [&](const Expr& input) { expr::for_each_node(input, look_at); });
+    return is_read;
+  }
+
+  // Its plan may have lost a mention that has no effect. Its text must go on making that plan all the same,
+  // since `millrace schema` prints it.
+  bool is_in_text(const catalog::ViewDef& view) const {
+    const std::optional<catalog::ViewDef> after = defined_again(without_column_, view);
+    if (after && computes_alike(view, *after)) return false;
+    const std::optional<catalog::ViewDef> before = defined_again(environment_.catalog, view);
+    return before && (!after || computes_alike(view, *before));
+  }
+
+  std::optional<catalog::ViewDef> defined_again(const CatalogPtr& state, const catalog::ViewDef& view) const {
+    Binder binder{environment_};
+    binder.environment.catalog = state;
+    try {
+      if (!view.zone.empty()) {
+        binder.environment.context.zone = view.zone;
+        binder.environment.context.date_order = date_order_in(view.date_style);
+      }
+      const Statement stored = Statement::parse(view.sql).at(0);
+      const Statement today = Statement::parse(text_for_today(*state, view).query).at(0);
+      return bind_view(binder, today.tree(),
+                       MILLRACE_LIST(*stored.tree().create_table_as_stmt->into, col_names), {});
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  }
+
+  bool is_in_text(const catalog::PlainView& view) const {
+    WatchedColumn watched{table_, column_};
+    Binder binder{.environment = environment_, .watched = &watched};
+    try {
+      bind_plain_view(binder, view);
+    } catch (const Error&) {
+      return true;  // It may run again later, and nothing shows that it does without the column.
+    }
+    return watched.is_named;
+  }
+
+  Environment environment_;
+  CatalogPtr without_column_;
+  uint32_t table_;
+  uint32_t column_;
+};
+
+}  // namespace
+
+Task<std::vector<std::string>> views_that_read(Engine& engine, CatalogPtr state, uint32_t table,
+                                               uint32_t column) {
+  Environment environment{.catalog = std::move(state), .virtual_tables = &engine.virtual_tables};
+  environment.context.now = engine.runtime().wall_time();
+  environment.parameters.emplace();
+  const auto search = [environment, table, column] { return Search(environment, table, column).readers(); };
+  co_return co_await offload(engine.runtime(), Priority::kIntake, search);
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,157 @@
+#include "window/source/other_shards.h"
+
+namespace millrace::window {
+namespace {
+
+// A live set is pulled more often than this.
+constexpr Duration kLiveFor = 15s;
+// One that is further behind than this does not ask for what the others do.
+constexpr Duration kLagMax = 40s;
+
+bool is_live(const PullTerms& terms) { return terms.priority != Priority::kScan && !terms.is_apart; }
+
+// Where the panes begin that it would seal or bring up to date.
+Timestamp open_from(const PanesWanted& wanted) {
+  if (!wanted.open) return kEndOfTime;
+  return std::min({wanted.open->held_time().begin, wanted.open->slice.begin,
+                   is_empty(wanted.range) ? kEndOfTime : wanted.range.begin});
+}
+
+// For each cut that the sets' first open panes stand at, the one of them that begins earliest. In that order.
+std::vector<const PanesWanted*> models_among(std::span<const PanesWanted> sets) {
+  std::vector<const PanesWanted*> all;
+  for (const PanesWanted& wanted : sets) {
+    if (open_from(wanted) < kEndOfTime) all.push_back(&wanted);
+  }
+  std::ranges::sort(all, {}, [](const PanesWanted* wanted) { return std::pair(open_from(*wanted), wanted); });
+  std::vector<const PanesWanted*> models;
+  for (const PanesWanted* wanted : all) {
+    const auto is_alike = [wanted](const PanesWanted* model) {
+      return std::ranges::equal(model->open->held | std::views::take(1),
+                                wanted->open->held | std::views::take(1), {}, &OpenPanes::cut,
+                                &OpenPanes::cut);
+    };
+    if (std::ranges::none_of(models, is_alike)) models.push_back(wanted);
+  }
+  return models;
+}
+
+// The first stands for any earlier time too.
+std::vector<OpenPanes> fitted(std::span<const OpenPanes> pieces, TimeRange time) {
+  std::vector<OpenPanes> some;
+  for (const OpenPanes& piece : pieces) {
+    const TimeRange both =
+        intersection(time, {&piece == pieces.data() ? kBeginningOfTime : piece.range.begin, piece.range.end});
+    if (!is_empty(both)) some.push_back({both, piece.cut});
+  }
+  return some;
+}
+
+}  // namespace
+
+void OtherShards::note(const PullPanes& request, std::span<const KnownSet> sets,
+                       const std::shared_ptr<const Origin>& origin, Instant now) {
+  if (now - trimmed_at_ > kLiveFor) {
+    for (auto& [table, all] : tables_)
+      std::erase_if(all, [&](const auto& set) { return now - set.second.asked_at > kLiveFor; });
+    std::erase_if(tables_, [](const auto& table) { return table.second.empty(); });
+    trimmed_at_ = now;
+  }
+  const PullTerms& terms = request.terms;
+  if (!is_live(terms)) return;
+  std::map<PaneSetId, Set>& all = tables_[terms.table];
+  for (size_t i = 0; const PanesWanted& wanted : request.sets) {
+    const KnownSet& known = sets[i++];
+    // Every shard asks for such a one itself.
+    if (!wanted.open || !wanted.part || wanted.part->count == terms.shard.count) {
+      all.erase(wanted.set);
+      continue;
+    }
+    Set& set = all[wanted.set];
+    // A set only ever spreads over more shards.
+    if (wanted.part->count < set.part_count) continue;
+    if (wanted.part->count > set.part_count) set = {known, false, wanted.part->count};
+    set.is_unprivileged = wanted.is_unprivileged;
+    set.is_by_value = wanted.part->is_by_value;
+    set.shards.insert(terms.shard.index);
+    set.asked_at = now;
+    if (!is_empty(wanted.open->slice)) set.read_through = std::max(set.read_through, wanted.open->slice.end);
+    set.updated_for = std::max(set.updated_for, terms.level.sealed_through);
+    if (!wanted.open->held.empty() && wanted.open->held_time().end > wanted.range.end) set.open_at = origin;
+    if (wanted.range.end < set.sealed.end) continue;
+    set.sealed.end = wanted.range.end;
+    if (is_empty(wanted.held.range) && wanted.range.end == wanted.held.range.end) continue;
+    set.sealed.begin = wanted.held.range.begin;
+    set.sealed_at = origin;
+  }
+}
+
+std::optional<PanesWanted> OtherShards::seal_of(const Set& set, const PullTerms& terms,
+                                                const PanesWanted& model) {
+  const Timestamp from = set.sealed.end;
+  const Timestamp mark = terms.level.sealed_through;
+  const Timestamp seal = std::max(set.known.set->between_edges(mark).begin, floor_to(mark, kLivePaneMax));
+  if (seal <= from || !set.sealed_at) return std::nullopt;
+  PanesWanted wanted{.range = {seal, seal}, .held = {set.sealed}, .open = OpenWanted()};
+  for (const auto& [partition, place] : set.sealed_at->cut) {
+    if (place.changes.count > 0) wanted.held.positions[partition] = place.changes;
+  }
+  const bool leaves_rest = model.open->held_time().end <= model.range.end;
+  wanted.open->held = fitted(model.open->held, {from, leaves_rest ? seal : kEndOfTime});
+  if (!is_empty(model.range) || model.open->held.empty())
+    wanted.range.begin = wanted.open->held.empty() ? from : std::min(wanted.open->held_time().end, seal);
+  return wanted;
+}
+
+// One whose open panes stand where the set's do, as far as this leader knows.
+const PanesWanted* OtherShards::model_for(const Set& set, std::span<const PanesWanted* const> models) {
+  const auto alike = std::ranges::find_if(models, [&](const PanesWanted* model) {
+    if (!set.open_at || model->open->held.empty()) return true;
+    const Cut& cut = model->open->held[0].cut;
+    return std::ranges::all_of(set.open_at->cut, [&](const auto& place) {
+      return !cut.contains(place.first) || cut.at(place.first) == place.second;
+    });
+  });
+  return alike == models.end() ? nullptr : *alike;
+}
+
+std::vector<OtherShards::Guess> OtherShards::foresee(const PullPanes& request,
+                                                     const std::set<partition::TableId>& joined,
+                                                     Instant now) {
+  const PullTerms& terms = request.terms;
+  const auto table = tables_.find(terms.table);
+  std::vector<Guess> guesses;
+  if (table == tables_.end() || !is_live(terms)) return guesses;
+  const std::vector<const PanesWanted*> models = models_among(request.sets);
+  if (models.empty()) return guesses;
+  const TimeRange slice = models[0]->open->slice;
+  for (auto& [id, set] : table->second) {
+    if (set.shards.contains(terms.shard.index) || now - set.asked_at > kLiveFor ||
+        set.known.set->joined != joined || is_large(*set.known.compiled_set) ||
+        set.sealed.end < open_from(*models[0]) - 2 * kLagMax)
+      continue;
+    std::optional<PanesWanted> wanted;
+    const TimeRange none{set.sealed.end, set.sealed.end};
+    if (!is_empty(slice)) {
+      // Even if it has had the slice. What makes one shard ask again mostly makes many.
+      if (none.end < slice.end && set.read_through >= slice.begin - kLagMax)
+        wanted = {.range = none, .held = {none}, .open = OpenWanted{.slice = slice}};
+    } else if (const PanesWanted* const model = model_for(set, models);
+               model != nullptr && set.updated_for < terms.level.sealed_through) {
+      if (terms.is_for_stragglers) {
+        wanted = {.range = none, .held = {none}, .open = OpenWanted{fitted(model->open->held, {none.end})}};
+      } else if (model->range.end > model->held.range.end) {
+        wanted = seal_of(set, terms, *model);
+      }
+      if (wanted) set.updated_for = terms.level.sealed_through;
+    }
+    if (!wanted) continue;
+    wanted->set = id;
+    wanted->is_unprivileged = set.is_unprivileged;
+    wanted->part = Shard{.count = set.part_count, .is_by_value = set.is_by_value};
+    guesses.push_back({set.known, std::move(*wanted)});
+  }
+  return guesses;
+}
+
+}  // namespace millrace::window
