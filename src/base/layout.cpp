@@ -11,7 +11,7 @@ namespace {
 // The upgrade tests find this in the program's file, and raise it to make a next release.
 const volatile struct {
   char label[24] = "millrace newest layout:";
-  uint32_t layout = 8;
+  uint32_t layout = 9;
 } kNewest;
 
 std::atomic<uint32_t> of_process = kOldestLayout;

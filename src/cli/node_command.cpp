@@ -208,11 +208,11 @@ size_t threads_for(const Options& options) {
     const std::string salt = node.catalog.state()->authority_salt;
     authority = authority->with_salt(salt);
     // Clients can go on trusting the old authority for as long as there is a way back.
-    if (old_authority && !is_finalized()) {
+    if (old_authority && !has_layout_8()) {
       old_authority = old_authority->with_salt(salt);
       *links = std::move(*authority->node_context(*old_authority));
       if (options.key_file.empty()) *tls = std::move(*tls_for_users(options, old_authority, self));
-      while (!is_finalized()) co_await node.catalog.changes().wait();
+      while (!has_layout_8()) co_await node.catalog.changes().wait();
     }
     *links = std::move(*authority->node_context());
     if (options.key_file.empty()) *tls = std::move(*tls_for_users(options, authority, self));

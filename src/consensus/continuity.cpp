@@ -1,5 +1,7 @@
 #include "consensus/continuity.h"
 
+#include "base/foreign_bytes.h"
+
 namespace millrace::consensus {
 namespace {
 
@@ -16,7 +18,7 @@ Continuity::Continuity(Runtime& runtime, const SharedLog& log)
     : runtime_(runtime), log_(log), unclaimed_(log.found_without_witness()) {
   const uint64_t process = runtime.random() | 1;
   if (const std::optional<Bytes> saved = runtime.disk().read_witness_notes())
-    notes_ = from_stored<Notes>(*saved);
+    notes_ = from_foreign<Notes>(*saved);
   if (notes_.starts.empty() || !log.was_vouched_for()) {
     notes_ = {log.lineage(), runtime.machine_generation(), {}, std::move(notes_.peers)};
   } else if (runtime.uptime() < notes_.starts.back().uptime) {
@@ -121,8 +123,8 @@ void Continuity::tick() {
 
 void Continuity::save() {
   saved_at_ = runtime_.now();
-  Bytes bytes = to_stored(notes_);
-  for (; bytes.size() > Disk::kWitnessNotesBytesMax; bytes = to_stored(notes_))
+  Bytes bytes = to_foreign(notes_);
+  for (; bytes.size() > Disk::kWitnessNotesBytesMax; bytes = to_foreign(notes_))
     notes_.peers.erase(
         std::ranges::min_element(notes_.peers, {}, [](const auto& peer) { return peer.second.at; }));
   runtime_.disk().write_witness_notes(bytes.view());

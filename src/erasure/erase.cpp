@@ -170,7 +170,7 @@ class Erasure {
   // The arguments and the result are as in ErasureCommand::EraseInvalid.
   Task<std::set<std::string>> erase_invalid_in(const TableDef& table, bool spares_parts,
                                                std::set<std::string> causes_of_parts) {
-    Found found = co_await erase_in<ErasureCommand::EraseInvalid>(table, erase_, Since<8>(), spares_parts,
+    Found found = co_await erase_in<ErasureCommand::EraseInvalid>(table, erase_, Since<9>(), spares_parts,
                                                                   std::move(causes_of_parts));
     invalid_rows_ += found.rows;
     co_return std::move(found.causes_of_parts);
@@ -185,7 +185,7 @@ class Erasure {
   // This lets a VACUUM spare the cursors that are opened from now on. On a node that misses it, that ends
   // them.
   Task<> tell_nodes() {
-    if (!is_finalized()) co_return;
+    if (!has_layout_8()) co_return;
     const std::shared_ptr<const catalog::State> state = context_.catalog.state();
     const NoteErased notice{last_rules_};
     co_await for_each_index(
@@ -225,7 +225,7 @@ class Erasure {
 
   // All the windows that it can change. Every call takes them in one order, since one may wait for another.
   Task<> hold_saved_windows() {
-    if (!is_finalized()) co_return;
+    if (!has_layout_8()) co_return;
     std::set<partition::TableId> tables;
     for (const auto& [view, saved_in] : rollups_of(*state_, table_->id)) {
       if (window::shows_erasable_windows(*state_, *view)) tables.insert(saved_in->id);
@@ -268,7 +268,7 @@ class Erasure {
     lowered_from_[view->id] =
         from > computable_from ? std::max(computable_from, windows.first_ending_after(from).begin) : from;
     if (from >= expired_before) co_return;
-    refuse_until_finalized(fmt::format(R"(an erasure that lowers the saved totals of "{}")", view->name));
+    refuse_before_layout_8(fmt::format(R"(an erasure that lowers the saved totals of "{}")", view->name));
     for (const catalog::Views::Ptr& source : catalog::views_under(*state_, *view)) {
       if (co_await end_of_saved_rows(*source) > from + 1us) lowered_.insert(view->name);
     }

@@ -6,7 +6,7 @@
 namespace millrace::erasure {
 
 Task<> redate_erasures(Context context, partition::TablePtr table, Timestamp made_at) {
-  refuse_until_finalized("CALL redate_erasures");
+  refuse_before_layout_8("CALL redate_erasures");
   if (table->colocate_with != 0) {
     throw Error(sqlstate::kInvalidParameter,
                 R"("{}" is erased with "{}", so call redate_erasures for that table)", table->name,

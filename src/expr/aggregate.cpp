@@ -154,7 +154,7 @@ class Planner {
   // See Champions.
   template <Kind kKind>
   Expr by_key() {
-    refuse_until_finalized(call_.name);
+    refuse_before_layout_8(call_.name);
     if (call_.args.size() != 2) refuse();
     if (call_.args[1].type == kJsonb)
       throw Error(sqlstate::kUnsupported, "ordering jsonb values is not supported");
@@ -164,7 +164,7 @@ class Planner {
   }
 
   Expr mode() {
-    refuse_until_finalized("mode()");
+    refuse_before_layout_8("mode()");
     if (!call_.args.empty() || call_.order.size() != 1 || call_.distinct) refuse();
     return state(Kind::kPercentileDisc,
                  {convert(call_.order[0], call_.order[0].type), boolean(call_.descending)});

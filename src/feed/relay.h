@@ -24,7 +24,7 @@ struct RelayRows {
   Bytes reading;
   format::Spellings spellings;
   partition::OnConflict on_conflict;
-  Since<8> since_8;
+  Since<9> since_9;
   partition::UnheardWrites unheard;
   uint32_t dropped_columns = 0;
 

@@ -71,7 +71,7 @@ void prepare(catalog::SourceDef& source, const catalog::State& state, const std:
              fmt::join(kOptions, ", "));
   }
   const Settings settings = settings_of(source, state);
-  if (source.options.contains("repeated_hour")) refuse_until_finalized("a subscription's repeated_hour");
+  if (source.options.contains("repeated_hour")) refuse_before_layout_8("a subscription's repeated_hour");
   if (settings.formats.needs_registry() && registry.empty() && !source.options.contains(kRegistryUrl))
     refuse("Avro and Protobuf need the option schema_registry");
   if (!settings.transform.empty()) {

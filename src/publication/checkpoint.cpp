@@ -16,7 +16,7 @@ Position position_of(const partition::PublicationMark& mark) {
 
 // Layout 7 has no field for the topic's mark, so that follows the position, where 0.5.1 does not look.
 std::string stored_form(const Position& position) {
-  const bool mark_follows = !is_finalized() && !position.topic.topic.empty();
+  const bool mark_follows = !has_layout_8() && !position.topic.topic.empty();
   std::string stored(to_stored(position).view());
   if (mark_follows) stored += to_bytes(position.topic).view();
   return stored;

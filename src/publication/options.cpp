@@ -70,7 +70,7 @@ void set_connector(PublicationDef& def, const std::map<std::string, std::string>
 
 // A log's removals cannot become tombstones, so a publication that may have written one keeps its mode.
 void check_mode(const PublicationDef& def, const std::string& mode) {
-  refuse_until_finalized("a publication's mode");
+  refuse_before_layout_8("a publication's mode");
   if (mode != "upsert" && mode != "append") refuse("mode must be 'upsert' or 'append'");
   if (mode == "upsert" && (mode_of(def) == Mode::kAppend || mode_of(def) == Mode::kByTopic))
     refuse("a publication's mode can be changed only to 'append'; create another publication");
@@ -115,7 +115,7 @@ void set_destination(PublicationDef& def, const std::map<std::string, std::strin
       def.secrets[name] = {vault ? vault->encrypt(value, purpose_of(name)) : value, vault.has_value()};
     }
   }
-  if (goes_to_kafka(def) && def.id == 0 && is_finalized()) def.options.emplace(kMode, kModeByTopic);
+  if (goes_to_kafka(def) && def.id == 0 && has_layout_8()) def.options.emplace(kMode, kModeByTopic);
   for (const std::string& name : goes_to_kafka(def) ? Names{kConnection, kTopic} : Names{kUrl}) {
     if (!def.options.contains(name) && !def.secrets.contains(name))
       refuse("a {} publication needs the option {}", def.options.at(kConnector), name);

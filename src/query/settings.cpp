@@ -175,7 +175,7 @@ std::optional<std::string> schemas(std::string_view text) {
   // It may become a role's setting, which a node of the previous release would refuse.
   const auto lists = [&](std::string_view name) { return std::ranges::count(*names, name) > 0; };
   if (text != "pg_catalog" && (!lists("public") || lists("millrace") || lists("information_schema")))
-    refuse_until_finalized("a search_path without public, or with millrace or information_schema,");
+    refuse_before_layout_8("a search_path without public, or with millrace or information_schema,");
   return std::string(text);
 }
 
@@ -310,7 +310,7 @@ std::vector<std::string> Settings::listed_schemas() const { return *parse_names(
 
 bool Settings::has_zone() const {
   const std::string zone = value_of("TimeZone");
-  return zone != kUnstatedZone && (zone != kZoneInDoubt || is_finalized());
+  return zone != kUnstatedZone && (zone != kZoneInDoubt || has_layout_8());
 }
 
 std::string Settings::show(std::string_view name) const {

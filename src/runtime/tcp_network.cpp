@@ -143,7 +143,7 @@ class TcpNetwork final : public Network {
     Link* link = add_link(to);
     link->lead_to_node();
     link->greet(to_bytes(Hello{self(), to, options_.credentials}));
-    link->rests_on_old_secret = lack_new_secret_.contains(to) && !is_finalized();
+    link->rests_on_old_secret = lack_new_secret_.contains(to) && !has_layout_8();
     link->dial(resolver_, to, link->rests_on_old_secret ? options_.old_tls : options_.tls, account_);
     return link;
   }
@@ -236,7 +236,7 @@ class TcpNetwork final : public Network {
   }
 
   void on_message(Link& link, Bytes message) {
-    if (link.rests_on_old_secret && is_finalized()) return link.hang_up();
+    if (link.rests_on_old_secret && has_layout_8()) return link.hang_up();
     if (!link.peer.empty()) receiver_.on_message(link.peer, std::move(message));
   }
 
@@ -249,7 +249,7 @@ class TcpNetwork final : public Network {
       if (notable) warn(fmt::format("refused a connection: {}", why));
       return remove_link(&link);
     }
-    if (options_.old_tls && !is_finalized() && blame != Link::Blame::kOutage && !link.rests_on_old_secret) {
+    if (options_.old_tls && !has_layout_8() && blame != Link::Blame::kOutage && !link.rests_on_old_secret) {
       lack_new_secret_.insert(peer);
       return drop_peer(peer);
     }

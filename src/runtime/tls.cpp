@@ -126,7 +126,7 @@ int old_key_slot() {
 
 int choose_key(SSL* link, int* /*alert*/, void* /*argument*/) {
   const SharedKeys& keys = keys_of(link);
-  if (!keys.old_key || is_finalized() || SSL_get_ex_data(link, old_key_slot()) != nullptr)
+  if (!keys.old_key || has_layout_8() || SSL_get_ex_data(link, old_key_slot()) != nullptr)
     return SSL_CLIENT_HELLO_SUCCESS;
   const unsigned char* names = nullptr;
   size_t size = 0;

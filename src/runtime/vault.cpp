@@ -69,7 +69,7 @@ Vault::Vault(std::string_view cluster_secret, const std::optional<std::string>& 
 }
 
 std::string Vault::encrypt(std::string_view text, std::string_view purpose) const {
-  return encrypted_by(is_finalized() ? key_ : old_key_.value_or(key_), text, purpose);
+  return encrypted_by(has_layout_8() ? key_ : old_key_.value_or(key_), text, purpose);
 }
 
 std::optional<std::string> Vault::decrypt(std::string_view encrypted, std::string_view purpose) const {

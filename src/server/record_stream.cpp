@@ -28,7 +28,7 @@ std::shared_ptr<void> released_on_loop(Runtime& runtime, std::shared_ptr<void> h
 
 std::shared_ptr<format::RecordReader> make_reader(format::ReadOptions options, Runtime& runtime) {
   options.memory_bytes = runtime.memory().limit_bytes();
-  options.admit_parquet = [] { refuse_until_finalized("Parquet"); };
+  options.admit_parquet = [] { refuse_before_layout_8("Parquet"); };
   return std::make_shared<format::RecordReader>(std::move(options));
 }
 

@@ -18,10 +18,10 @@ std::optional<catalog::ReadRights> rights_of(const Services& services, const Cal
                              catalog::Relations{{view, state->name_of(view).value_or("")}});
 }
 
-// Release 0.5.1 prints a bytea, but would take a time for damaged data.
+// An earlier release prints a bytea, but would take a time for damaged data.
 void check_readable(const catalog::ViewDef& view, const Caller& caller) {
   const auto is_time = [](const Field& column) { return column.type.id == TypeId::kTimeOfDay; };
-  if (caller.layout_max > kOldestLayout || std::ranges::none_of(view.columns, is_time)) return;
+  if (caller.layout_max >= 9 || std::ranges::none_of(view.columns, is_time)) return;
   throw Error(sqlstate::kUnsupported,
               "view \"{}\" has a column of the type time, so watch it with the program of release {}",
               view.name, release());

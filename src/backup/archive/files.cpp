@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "base/foreign_bytes.h"
 #include "catalog/model/user.h"
 
 namespace millrace::backup {
@@ -12,21 +13,12 @@ Bytes sealed(std::string_view key, Buffer contents) {
 }
 
 Reader archived_reader(Bytes bytes) {
-  Reader in(std::move(bytes));
-  if (in.view(kLayoutMark.size()) != kLayoutMark)
+  if (!bytes.view().starts_with(kLayoutMark))
     throw Error(sqlstate::kBadObject, "a backup's file names no layout");
-  const auto layout = in.get<uint32_t>();
-  check_layout(layout);
-  return Reader(in.bytes(in.remaining()), layout);
+  return foreign_reader(std::move(bytes));
 }
 
-Bytes to_archived(const Batch& rows) {
-  Buffer out;
-  out.append(kLayoutMark);
-  out.put(kUnmarkedLayout);
-  encode(out, rows);
-  return out.share();
-}
+Bytes to_archived(const Batch& rows) { return to_foreign(rows); }
 
 Task<Bytes> read_object(Runtime& runtime, ObjectStore& store, std::string key) {
   const std::optional<Bytes> object = co_await store.get(key);

@@ -37,7 +37,7 @@ Task<> LaterBackups::read(const Session& session, const Archive* archive, const 
                                          return named.second->colocate_with == id;
                                        });
     if (erase_from(id) && may_have_invalid_rows)
-      refuse_until_finalized(
+      refuse_before_layout_8(
           "restoring a table with rows set aside or a colocated dimension after an erasure");
   }
 }

@@ -107,7 +107,7 @@ Task<> add(const Session& session, catalog::AddUsers users, bool requires_login)
 Task<> fit_policies(const Session& session, State& original) {
   const State present = co_await session.state();
   const auto is_limited = [](const auto& named) { return has_limit(*named.second); };
-  if (present.layout < 8 && (!original.row_security.empty() || !original.settings.empty() ||
+  if (present.layout < 9 && (!original.row_security.empty() || !original.settings.empty() ||
                              std::ranges::any_of(original.users, is_limited))) {
     throw Error(
         sqlstate::kUnsupported,

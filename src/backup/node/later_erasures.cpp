@@ -1,5 +1,6 @@
 #include "backup/node/later_erasures.h"
 
+#include "backup/archive/files.h"
 #include "column/flags.h"
 #include "lsm/erasure.h"
 #include "lsm/rows/logged_rows.h"
@@ -105,13 +106,13 @@ Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> l
   lsm::ErasedKeys known(erasures.secret);
   lsm::Redating redating;
   for (const std::span<const Bytes> files : {applied, later}) {
-    for (const Bytes& file : files) redating.add(from_stored<Batch>(file));
+    for (const Bytes& file : files) redating.add(from_archived<Batch>(file));
   }
-  for (const Bytes& file : applied) known.add(redating.applied_to(from_stored<Batch>(file)));
+  for (const Bytes& file : applied) known.add(redating.applied_to(from_archived<Batch>(file)));
   const bool is_for_windows = erasures.window.has_value();
   BatchBuilder found(lsm::receipt_shape().types);
   for (const Bytes& file : later) {
-    const Batch receipts = redating.applied_to(from_stored<Batch>(file));
+    const Batch receipts = redating.applied_to(from_archived<Batch>(file));
     for (size_t row = 0; row < receipts.rows; ++row) {
       RuleTerms terms = RuleTerms::of(receipts, row);
       const bool is_known = known.has(receipts, row);

@@ -24,7 +24,7 @@ namespace millrace::catalog {
 struct CreateTable {
   partition::TableDef table;
   uint32_t partitions = 0;
-  Since<8> since_8;
+  Since<9> since_9;
   RowSecurity row_security;  // Of one that is restored, which must not be without it for a moment.
 };
 
@@ -69,7 +69,7 @@ struct ExpectColumns {
 
 struct CreateReferenceTable {
   ReferenceTable table;
-  Since<8> since_8;
+  Since<9> since_9;
   RowSecurity row_security;  // As in CreateTable.
 };
 
@@ -92,7 +92,7 @@ struct CreateView {
   ViewDef view;
   Since<6> since_6;
   std::string source_fingerprint;  // Of the view that it was bound to, if it is stacked.
-  Since<8> since_8;
+  Since<9> since_9;
   RowSecurity row_security;  // As in CreateTable.
 };
 
@@ -244,7 +244,7 @@ struct AlterRole {
   std::optional<int32_t> connection_limit;  // Negative for none.
   bool resets_settings = false;
   std::map<std::string, std::optional<std::string>> settings;
-  Since<8> since_8;
+  Since<9> since_9;
   std::optional<bool> bypasses_row_security;
 };
 
@@ -360,7 +360,7 @@ struct AddUsers {
   std::vector<User> users;
   Since<6> since_6;
   bool all_create_views = true;  // As in State. It can only take that away.
-  Since<8> since_8;
+  Since<9> since_9;
   SystemSettings settings;  // Taken only by a cluster that has none.
 };
 

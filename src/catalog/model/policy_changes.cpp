@@ -44,7 +44,7 @@ Error duplicate_policy(const State& state, uint32_t relation, std::string_view n
 void give_row_security(State& state, uint32_t relation, RowSecurity security) {
   state.row_security.erase(relation);
   if (security.is_unused()) return;
-  if (state.layout < 8) {
+  if (state.layout < 9) {
     throw Error(sqlstate::kUnsupported,
                 "row-level security is not available until `millrace upgrade --finalize`");
   }

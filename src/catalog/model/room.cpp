@@ -64,8 +64,8 @@ std::set<uint32_t> owned_relations(const State& state, bool by_admins_too = true
 }
 
 uint64_t owned_view_bytes(const State& state) {
-  // Since layout 8 administrators own the plain views that they make, and those take no room from others.
-  const std::set<uint32_t> with_owner = owned_relations(state, /*by_admins_too=*/state.layout < 8);
+  // Since layout 9 administrators own the plain views that they make, and those take no room from others.
+  const std::set<uint32_t> with_owner = owned_relations(state, /*by_admins_too=*/state.layout < 9);
   uint64_t bytes = 0;
   const auto add = [&](const auto& named) {
     if (with_owner.contains(named.second->id) || !named.second->authors.empty())

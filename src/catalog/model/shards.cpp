@@ -23,10 +23,10 @@ constexpr size_t kUsualShardsMax = 32;
 constexpr size_t kSharesLeadersUpTo = 4;
 
 // With the partition whose nodes have least to do for the table's clock and shards, and led by one of those
-// that merges none yet, in the zone that has fewest. Nothing if there is no such node. Layout 7 takes only
-// the partition's own leader.
+// that merges none yet, in the zone that has fewest. Nothing if there is no such node. Earlier layouts take
+// only the partition's own leader.
 std::optional<partition::ShardDef> next_shard(const State& state, const TableDef& table, size_t count) {
-  const bool may_choose = state.layout >= 8;
+  const bool may_choose = state.layout >= 9;
   std::map<Address, std::string> zones;
   for (const NodeDef& node : state.nodes) zones[node.address] = may_choose ? node.zone : "";
   std::set<Address> mergers;
@@ -69,7 +69,7 @@ size_t machine_count(const TableDef& table) {
 std::vector<Replicas> place_apart(const State& state, const TableDef& table, size_t count) {
   const std::vector<Replicas> sets =
       place_groups(state.nodes, state.nodes.size(), table.id, Leaders::kSpread,
-                   state.layout >= 8 ? NodeOrder::kAlternatingZones : NodeOrder::kListed);
+                   state.layout >= 9 ? NodeOrder::kAlternatingZones : NodeOrder::kListed);
   std::vector<Replicas> placed;
   std::ranges::copy_if(sets, std::back_inserter(placed), [&](const Replicas& replicas) {
     return std::ranges::none_of(
@@ -78,6 +78,12 @@ std::vector<Replicas> place_apart(const State& state, const TableDef& table, siz
   for (size_t i = 0; placed.size() < count; ++i) placed.push_back(sets[i % sets.size()]);
   placed.resize(count);
   return placed;
+}
+
+// Every keeper must reach the same state, whatever its release.
+size_t first_shard_count(uint32_t layout, const TableDef& table) {
+  if (layout < 8) return partition::Branches(table).size();
+  return layout == 8 ? least_shard_count(table) : usual_shard_count(table);
 }
 
 }  // namespace
@@ -130,9 +136,7 @@ void add_first_shards(State& state) {
   for (auto& [name, table] : state.tables) {
     if (!table->shards.empty() || !state.views.has_any_of(table->id)) continue;
     TableDef sharded = *table;
-    // Every keeper must reach the same state, and those of layout 7 count the leaders.
-    add_shards(state, sharded,
-               state.layout >= 8 ? usual_shard_count(sharded) : partition::Branches(sharded).size());
+    add_shards(state, sharded, first_shard_count(state.layout, sharded));
     table = std::make_shared<const TableDef>(std::move(sharded));
   }
 }

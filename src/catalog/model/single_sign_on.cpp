@@ -74,7 +74,7 @@ bool needs_oidc_role(const Step& step) {
 
 void add_oidc_role_for(State& state, const Step& step) {
   // The first user must be an administrator.
-  if (state.layout < 8 || state.users.empty() || state.users.contains(kOidcRole) || !needs_oidc_role(step))
+  if (state.layout < 9 || state.users.empty() || state.users.contains(kOidcRole) || !needs_oidc_role(step))
     return;
   put(state.users,
       User{.name = std::string(kOidcRole), .incarnation = state.cluster ^ state.version, .is_locked = true});

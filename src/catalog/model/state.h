@@ -96,6 +96,7 @@ struct ViewDef {
   // Of the session that defined it, for printing SQL that means the same. Empty if they are not known.
   std::string zone;
   std::string date_style;
+  Since<9> since_9;
   std::optional<uint32_t> time_column;  // Only in a view of rows: the one that shows the event time.
   Duration reach{};  // The `within` of its PREVIOUS, or of its source's. See partition/table/reach.h.
 };
@@ -406,6 +407,7 @@ struct State {
   ByName<SchemaDef> schemas = first_schemas();
   std::map<uint32_t, std::shared_ptr<const Comments>> comments;  // By the id of a schema, table or view.
   std::set<std::string, std::less<>> unquoted_names;  // The keys that got quotes when schemas came.
+  Since<9> since_9;
   std::map<uint32_t, std::shared_ptr<const RowSecurity>> row_security;  // By table or materialized view.
   SystemSettings settings;
 

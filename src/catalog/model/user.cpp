@@ -98,7 +98,7 @@ User User::decode(Reader& in) {
   user.inherited = millrace::decode<std::map<uint32_t, uint8_t>>(in);
   user.creates_views = millrace::decode<bool>(in);
   user.options = millrace::decode<RoleOptions>(in);
-  if (in.layout() >= 8) user.bypasses_row_security = millrace::decode<bool>(in);
+  if (in.layout() >= 9) user.bypasses_row_security = millrace::decode<bool>(in);
   return user;
 }
 

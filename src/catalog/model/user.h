@@ -79,7 +79,7 @@ struct User {
   std::map<uint32_t, uint8_t> inherited;  // Those of `rights` that come only from roles.
   bool creates_views = false;             // Also when not all may.
   RoleOptions options;
-  Since<8> since_8;
+  Since<9> since_9;
   bool bypasses_row_security = false;
 
   static User decode(Reader& in);

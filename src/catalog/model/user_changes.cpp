@@ -76,7 +76,7 @@ void remember_lost_owners(const State& before, const Change& change, State& afte
       const Author author{owner.name, owner.incarnation};
       if (!found || std::ranges::count(found->authors, author) > 0) continue;
       // What was an administrator's to the last stays so, and a restore gives it to one of the same name.
-      if (before.layout >= 8 && is_admin(owner) && (!user || is_admin(*user))) {
+      if (before.layout >= 9 && is_admin(owner) && (!user || is_admin(*user))) {
         if (user && owner_of(after, relation).empty()) {
           User heir = *find(after.users, owner.name);
           heir.rights[relation] |= rights;

@@ -89,7 +89,7 @@ Task<> confirm_receipts(Rpc& rpc, Service& catalog, partition::TableId table) {
     const Result<> synced =
         co_await catalog.sync();  // That finds a way to a leader which this node cannot reach.
     // A leader of 0.5.1 cannot tell of the drops that have begun, but only of those that have ended.
-    if (synced && !is_finalized()) co_return check_exists(find(catalog.state()->tables, table) != nullptr);
+    if (synced && !has_layout_8()) co_return check_exists(find(catalog.state()->tables, table) != nullptr);
   }
   throw Error(sqlstate::kUnavailable, "the catalog has no majority");
 }

@@ -307,7 +307,7 @@ Task<Result<>> ReplicatedService::change_for_request(Change change, Instant aske
   if (state_->cluster == 0) co_return fail(sqlstate::kUnavailable, "this node belongs to no cluster yet");
   const Result<> is_free = co_await tombstones_.await_named(names_given_by(change));
   if (!is_free) co_return is_free;
-  if (!is_finalized()) co_await add_receipts(router_, state_, change);  // A leader of 0.5.1 collects none.
+  if (!has_layout_8()) co_await add_receipts(router_, state_, change);  // A leader of 0.5.1 collects none.
   const StatePtr before = state_;
   const Result<> made =
       co_await consult(Proposal{runtime_.random(), change}, patience_for(*before, change), asked_at);
@@ -565,7 +565,7 @@ Task<State> ReplicatedService::describe(Caller caller, Describe request) {
   // Judging thousands of plain views takes a while.
   const auto show = [user = caller.user, state = state_] { return visible_to(user, *state); };
   State shown = caller.user.empty() ? show() : co_await offload(runtime_, Priority::kIntake, show);
-  if (caller.layout_max == kOldestLayout) disguise_new_types(shown);
+  if (caller.layout_max < 9) disguise_new_types(shown);
   shown.incarnations = tracker_.incarnations();
   co_return shown;
 }

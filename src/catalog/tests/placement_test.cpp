@@ -115,7 +115,7 @@ TEST(PlacementTest, ShardsFollowATablesMachinesAndNotItsLeaders) {
 
 void expect_mergers_to_be_spread(std::vector<NodeDef> nodes, size_t rotation) {
   State state;
-  state.layout = 8;
+  state.layout = 9;
   state.nodes = std::move(nodes);
   CreateTable create;
   ASSERT_TRUE(place_table(state.nodes, rotation, create));

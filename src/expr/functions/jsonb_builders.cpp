@@ -83,7 +83,7 @@ std::string printed_array(Values values) {
 }  // namespace
 
 Expr build_jsonb(std::string_view name, std::vector<Expr> args, const Context& context) {
-  refuse_until_finalized(name);
+  refuse_before_layout_8(name);
   if (name == "to_jsonb") {
     if (args[0].untyped)
       throw Error("42804", "could not determine polymorphic type because input has type unknown");

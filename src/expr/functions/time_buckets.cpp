@@ -74,7 +74,7 @@ Timestamp start_in_zone(const Zone& zone, LocalTimestamp start, Timestamp time, 
 }
 
 Expr in_zone(Args args, const Context&) {
-  refuse_until_finalized("time_bucket");
+  refuse_before_layout_8("time_bucket");
   const auto converted = [&](Expr time) { return call("timezone", moved(duplicate(args[2]), time)); };
   if (args.size() > 3 && args[3].type == kTimestamp) args[3] = converted(std::move(args[3]));
   Expr start = time_bucket(duplicate(args[0]), converted(duplicate(args[1])), std::span(args).subspan(3));
@@ -84,7 +84,7 @@ Expr in_zone(Args args, const Context&) {
 template <class T>
 void define_for_integers(Registry& registry) {
   const auto refine = [](Expr call, const Context&) {
-    refuse_until_finalized("time_bucket");
+    refuse_before_layout_8("time_bucket");
     return call;
   };
   define(registry, "time_bucket", [](T width, T value) {
@@ -103,7 +103,7 @@ void add_time_buckets(Registry& registry) {
   define(registry, "whole days", whole_days);
   take_zone_argument(define(registry, "bucket start", start_in_zone), 0);
   const auto plain = [](Args args, const Context&) {
-    refuse_until_finalized("time_bucket");
+    refuse_before_layout_8("time_bucket");
     return time_bucket(std::move(args[0]), std::move(args[1]), std::span(args).subspan(2));
   };
   for (const TypeId id : {kTimestamp, kLocalTimestamp, kDate}) {

@@ -115,7 +115,7 @@ class DistinctIntegers final : public Cells {
   // As other lists of values are. These are sorted, so the effort finds their runs and their gaps.
   void save(Buffer& out) const override {
     const Batch all = pairs();
-    const size_t batch_pairs = is_finalized() ? kBatchPairs : all.rows;
+    const size_t batch_pairs = has_layout_8() ? kBatchPairs : all.rows;
     for (size_t begin = 0, end = 0; begin < all.rows || begin == 0; begin = std::max<size_t>(end, 1)) {
       end = std::min(begin + batch_pairs, all.rows);
       encode(out, static_cast<uint32_t>(size_) | (end < all.rows ? kMoreFollow : 0));

@@ -143,7 +143,7 @@ class Percentiles final : public Cells {
     } else {
       listed_.append(pairs);
       // The previous release could not read the counts.
-      if (!may_count_ || listed_.size() < kListedMax || !is_finalized()) return;
+      if (!may_count_ || listed_.size() < kListedMax || !has_layout_8()) return;
       count(std::exchange(listed_, BatchBuilder(types_)).view());
     }
     if (table_->size() <= kListedMax + total_ / kRepeatsMin && table_->size() < total_ - total_ / 8) return;

@@ -1,5 +1,6 @@
 #include "format/readers/field_reading.h"
 
+#include "base/foreign_bytes.h"
 #include "column/kernels.h"
 #include "format/readers/cells.h"
 #include "format/readers/json_object.h"
@@ -51,7 +52,7 @@ Bytes FieldReading::pack() const {
 
 std::optional<FieldReading> FieldReading::unpack(std::string_view packed) try {
   if (packed.empty()) return std::nullopt;
-  auto said = from_stored<Packed>(Bytes::copy_of(packed));
+  auto said = from_foreign<Packed>(Bytes::copy_of(packed));
   return FieldReading{said.is_csv,
                       said.decimal_comma,
                       {find_zone(said.zone), said.epoch, said.date_order},

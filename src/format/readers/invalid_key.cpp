@@ -44,7 +44,7 @@ std::string packed_key(const Schema& schema, std::span<const uint32_t> key, std:
 }
 
 std::string cause_with_key(std::string_view cause, std::string_view packed_key) {
-  return std::string(cause_without_key(cause)).append(is_finalized() ? packed_key : "");
+  return std::string(cause_without_key(cause)).append(has_layout_8() ? packed_key : "");
 }
 
 std::string_view cause_without_key(std::string_view both) { return both.substr(0, both.find('\0')); }

@@ -55,7 +55,7 @@ void Cutoff::raise(Timestamp cutoff, const HoldTable& holds, const ViewDemands& 
   const Timestamp former = std::exchange(marks.cutoff, cutoff);
   record_.deleted_before.reset();
   record_.erasures.note_expiry();
-  if (is_finalized()) {
+  if (has_layout_8()) {
     keep_on_disk(former);
     free_disk(holds);
   } else {
@@ -100,7 +100,7 @@ Limit Cutoff::cutoff_limit(const HoldTable& holds) const {
 // waits for every change that is not sent, until that hold expires.
 Limit Cutoff::limit_until_finalized(const HoldTable& holds) const {
   Limit limit;
-  if (is_finalized()) return limit;
+  if (has_layout_8()) return limit;
   const ClockState& marks = record_.marks;
   for (const Hold& hold : holds) {
     if (hold.changes != Hold::Changes::kSent) continue;

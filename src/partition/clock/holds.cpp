@@ -90,7 +90,7 @@ std::set<uint64_t> Holds::hear(const FeedReport& report, Instant now, const Tabl
       hold.is_named_if_passed = true;
       hold.has_asked |= report.waiting.contains(request);
       hold.gives_way_to.reset();
-      if (!is_finalized() && !hold.has_asked && !hold.has_known_rows())
+      if (!has_layout_8() && !hold.has_asked && !hold.has_known_rows())
         hold.gives_way_to = value_of(report.earliest, request).value_or(kEndOfTime);
     } else {
       // The feed's progress may have overtaken it under the last leader.

@@ -94,7 +94,7 @@ struct NodeReport {
   Since<7> since_7;
   Retired<uint64_t, 8> boot_id;
   Retired<Duration, 8> time_since_boot;
-  Since<8> since_8;
+  Since<9> since_9;
   UnheardWrites unheard;  // By `leads`, so that the report which makes them available has these too.
 };
 

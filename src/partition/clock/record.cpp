@@ -25,7 +25,7 @@ ClockRecord ClockRecord::from_saved(Bytes saved) {
 Bytes ClockRecord::entry_for(ClockRecord next) const {
   if (ChangeHistory& history = next.marks.restatements.changes; history == marks.restatements.changes)
     history = {};
-  if (!is_finalized()) return to_stored(next);  // A replica of the last release would take it for whole.
+  if (!has_layout_8()) return to_stored(next);  // A replica of the last release would take it for whole.
 
   Omissions& omitted = next.omissions.emplace();
   for (const auto& [name, feed] : feeds) {

@@ -116,6 +116,7 @@ struct ClockRecord {
   WritingSenders writing_senders;
   std::optional<Omissions> omissions;
   ErasureMarks erasures;  // Only a roll-up's table has any.
+  Since<9> since_9;
   // Times that were added to `cut_windows`, and are again once the roll-ups have saved that restatement.
   std::map<uint32_t, TimeRange> cut_while_saving;
 

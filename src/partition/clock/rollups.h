@@ -38,7 +38,7 @@ struct RollupMark {
   // From the end of the first window that was saved to that of the last, once a saver has told.
   std::optional<TimeRange> written;
   Retired<std::optional<Timestamp>, 8> settled;
-  Since<8> since_8;
+  Since<9> since_9;
   Duration reach{};  // Its view's. `window_size` includes it.
 
   bool operator==(const RollupMark&) const = default;

@@ -11,7 +11,7 @@
 namespace millrace::partition::layout_7 {
 
 inline void pack_waiting(FeedReport& report) {
-  if (is_finalized()) return;
+  if (has_layout_8()) return;
   for (const uint64_t request : report.waiting) report.ages.erase(request);
 }
 

@@ -470,7 +470,7 @@ Task<> Eraser::carry_out(ErasureCommand::Erase erase, Answer& answer) {
         return plan_erasure(*table, records, erase, needed_from);
       });
   // 0.5.1 reads no entry that has both rows and a rule.
-  if (plan.restarted.rows > 0 && !is_finalized()) {
+  if (plan.restarted.rows > 0 && !has_layout_8()) {
     co_await log([&](DraftEntry& draft) {
       draft.entry.records = restart(draft.position, std::exchange(plan.restarted, {}));
     });

@@ -353,7 +353,7 @@ void Leader::propose_writes(bool can_take, ClusterTime time) {
   OpenEntry entry = open_entry();
   if (can_take) add_rows(entry, take_waiting(), time);
   corrections_.drop_if([this](const Part& part) { return eraser_.has_overtaken(part); });
-  const bool may_share = is_finalized() && entry.bytes_max < kEntryBytesMax / 2;
+  const bool may_share = has_layout_8() && entry.bytes_max < kEntryBytesMax / 2;
   const bool is_done = !can_take || corrections_.empty() || (may_share && add_corrections(entry, time));
   close(std::move(entry));
   if (is_done || group_.is_exhausted()) return;

@@ -59,7 +59,7 @@ struct ErasureCommand {
   // them looks like a whole message. So the long ones are spared at first, and go once the last has.
   struct EraseInvalid {
     Erase of;
-    Since<8> since_8;
+    Since<9> since_9;
     bool spares_parts = false;              // Answer::causes_of_parts then has their causes.
     std::set<std::string> causes_of_parts;  // The shorter rows with these causes go too.
   };
@@ -80,7 +80,7 @@ struct ErasureCommand {
     Timestamp earliest = kBeginningOfTime;
     uint64_t rows = 0;
     Timestamp found_before = kBeginningOfTime;  // Just past the latest row that Find has found.
-    Since<8> since_8;
+    Since<9> since_9;
     std::set<std::string> causes_of_parts;
   };
 

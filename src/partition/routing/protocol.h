@@ -79,7 +79,7 @@ struct WriteRows {
   std::optional<RowIds> ids;
   bool is_repeat = false;  // An earlier request with those may have taken effect.
 
-  Since<8> since_8;
+  Since<9> since_9;
   UnheardWrites unheard;         // Those of its senders that cannot reach the table's clock.
   uint32_t dropped_columns = 0;  // How many its sender knows of.
 

@@ -88,7 +88,8 @@ struct PartitionState {
   // this is in the log of open changes.
   Timestamp read_mark = kBeginningOfTime;
   consensus::Term doubted_in = 0;  // The last term that began with an election which may have lost entries.
-  UnheardWrites unheard;           // It has taken rows of these, and the clock may not know of them yet.
+  Since<9> since_9;
+  UnheardWrites unheard;  // It has taken rows of these, and the clock may not know of them yet.
   uint64_t unheard_told_in =
       0;  // The version of the clock's readings from which they know of all the others.
 

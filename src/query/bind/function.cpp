@@ -122,7 +122,7 @@ bool has_array_of_fractions(const PgQuery__FuncCall& call, const std::string& na
 Expr bind_percentiles(Level& level, expr::AggregateCall aggregate,
                       const std::optional<std::vector<Expr>>& fractions) {
   constexpr size_t kFractionsMax = 128;
-  refuse_until_finalized("an array of percentiles");
+  refuse_before_layout_8("an array of percentiles");
   if (fractions && fractions->size() > kFractionsMax)
     throw Error(sqlstate::kLimitExceeded, "an array of percentiles can have at most {} fractions",
                 kFractionsMax);

@@ -70,7 +70,7 @@ std::vector<const PgQuery__CommonTableExpr*> in_order_of_use(const PgQuery__With
   std::vector<const PgQuery__CommonTableExpr*> written;
   for (const Node* node : MILLRACE_LIST(with, ctes)) written.push_back(node->common_table_expr);
   if (!with.recursive) return written;
-  refuse_until_finalized("WITH RECURSIVE");
+  refuse_before_layout_8("WITH RECURSIVE");
   std::multimap<std::string, size_t> places;
   for (const auto* named : written) places.emplace(named->ctename, places.size());
   std::vector<std::vector<size_t>> users(written.size());

@@ -345,11 +345,11 @@ Relation bind_as_of(Level& level, const PgQuery__FuncCall& call, const PgQuery__
   Relation dimension = find_relation(level, table, alias);
   Level inner{.binder = level.binder, .outer = &level};
   Expr time = time_argument(inner, *args[1], "AS_OF");
-  if (args[2] != nullptr) refuse_until_finalized("closed in AS_OF");
+  if (args[2] != nullptr) refuse_before_layout_8("closed in AS_OF");
   if (is_closed_right(level.binder, args[2])) time = expr::call(window::kJustBefore, {std::move(time)});
   Relation rows = rows_in_force(std::move(dimension), table.text(), time);
   // Nobody can be asked for `closed` while it is refused.
-  if (const auto column = column_under_casts(*args[1]); column && args[2] == nullptr && is_finalized())
+  if (const auto column = column_under_casts(*args[1]); column && args[2] == nullptr && has_layout_8())
     level.binder.interval_ends.note_join(table.name, *column, is_in_stored_view(level));
   add_scalars(inner, rows.plan);
   return rows;

@@ -26,7 +26,7 @@ CopyOptions defaults_for(const std::string& format) {
   if (format == "csv") return {.format = Format::kCsv, .delimiter = ',', .null_text = ""};
   if (format == "binary") return {.format = Format::kBinary};
   if (format == "text") return {};
-  if (format == "parquet") return refuse_until_finalized("Parquet"), CopyOptions{.format = Format::kParquet};
+  if (format == "parquet") return refuse_before_layout_8("Parquet"), CopyOptions{.format = Format::kParquet};
   throw Error(sqlstate::kInvalidParameter, "COPY format \"{}\" not recognized", format);
 }
 

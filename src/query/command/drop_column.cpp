@@ -30,7 +30,7 @@ std::string_view need_for(const partition::TableDef& table, uint32_t column) {
 
 void expect_columns(const catalog::State& state, uint32_t id, std::vector<catalog::Step>& steps) {
   // No other transaction can alter a table that is not yet committed.
-  if (state.layout < 8 || catalog::is_draft_id(id)) return;
+  if (state.layout < 9 || catalog::is_draft_id(id)) return;
   if (catalog::find(state.tables, id) || catalog::find(state.reference_tables, id))
     steps.emplace_back(catalog::ExpectColumns{id, count_dropped(catalog::columns_of(state, id))});
 }

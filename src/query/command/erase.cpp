@@ -114,7 +114,7 @@ Task<ExecutionPtr> call_erase(SessionState& session, partition::TablePtr table, 
     throw Error(code::kWrongObjectType, "\"{}\" is a colocated dimension: erase the key from its table",
                 table->name);
   }
-  if (table->valid_from) refuse_until_finalized("erase on a small dimension");
+  if (table->valid_from) refuse_before_layout_8("erase on a small dimension");
   Batch parsed =
       co_await offload(session.engine.runtime(), Priority::kScan,
                        [table, json = std::move(keys.value.value())] { return parse_keys(*table, json); });

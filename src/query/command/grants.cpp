@@ -121,7 +121,7 @@ uint8_t rights_on_schema(Nodes privileges) {
       throw Error(sqlstate::kInvalidGrant, "invalid privilege type {} for schema", name);
     rights |= name == "usage" ? SchemaDef::kUsage : SchemaDef::kCreate;
   }
-  if (rights != SchemaDef::kCreate) refuse_until_finalized("USAGE on a schema");
+  if (rights != SchemaDef::kCreate) refuse_before_layout_8("USAGE on a schema");
   return rights;
 }
 

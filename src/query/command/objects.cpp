@@ -161,7 +161,7 @@ Task<std::string> refresh_view(SessionState&, Binder& binder, const PgQuery__Ref
 Task<std::string> move_relation(SessionState& session, Binder& binder,
                                 const PgQuery__AlterObjectSchemaStmt& alter) {
   refuse_if(!is_kind_of_relation(alter.object_type), "SET SCHEMA for anything but a table or view");
-  refuse_until_finalized("SET SCHEMA");
+  refuse_before_layout_8("SET SCHEMA");
   const Environment& environment = binder.environment;
   if (const auto key =
           co_await relation_to_change(session, environment, name_in(*alter.relation), alter.missing_ok)) {
@@ -177,7 +177,7 @@ Task<std::string> move_relation(SessionState& session, Binder& binder,
 Task<std::string> change_owner(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter) {
   refuse_if(!is_kind_of_relation(alter.objtype) || alter.n_cmds != 1,
             "OWNER TO for anything but a schema, table or view, or beside other changes,");
-  refuse_until_finalized("OWNER TO");
+  refuse_before_layout_8("OWNER TO");
   const Environment& environment = binder.environment;
   const catalog::State& state = *environment.catalog;
   if (const auto key =

@@ -39,7 +39,7 @@ catalog::Step step_for(const Environment& environment, const catalog::ViewDef& v
     // Such a total may still have erased shares that 0.5.1 left in it.
     if (catalog::saved_windows_of(*environment.catalog, view.id) &&
         window::is_total(*environment.catalog, view))
-      refuse_until_finalized("resetting the retention of a total over a roll-up by the key");
+      refuse_before_layout_8("resetting the retention of a total over a roll-up by the key");
     return catalog::ResetRetention{view.id};
   }
   environment.require(Right::kOwn, view.id, view.name);

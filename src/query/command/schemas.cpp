@@ -76,7 +76,7 @@ void require_owner(const Environment& environment, const catalog::SchemaDef& sch
 
 Task<std::string> create_schema(SessionState& session, Binder& binder,
                                 const PgQuery__CreateSchemaStmt& create) {
-  refuse_until_finalized("CREATE SCHEMA");
+  refuse_before_layout_8("CREATE SCHEMA");
   binder.environment.require(Right::kAdmin);
   refuse_if(create.n_schema_elts > 0, "CREATE SCHEMA with statements of its own");
   catalog::CreateSchema step{create.schemaname, create.authrole ? user_name(session, *create.authrole) : ""};
@@ -89,7 +89,7 @@ Task<std::string> create_schema(SessionState& session, Binder& binder,
 }
 
 Task<std::string> rename_schema(SessionState& session, Binder& binder, const PgQuery__RenameStmt& rename) {
-  refuse_until_finalized("ALTER SCHEMA");
+  refuse_before_layout_8("ALTER SCHEMA");
   const catalog::State& state = *binder.environment.catalog;
   if (!state.schemas.contains(rename.subname))
     or_throw(co_await session.engine.catalog.await_removal_of(catalog::name_of_schema(rename.subname)));
@@ -103,7 +103,7 @@ Task<std::string> change_schema_owner(SessionState& session, Binder& binder,
                                       const PgQuery__AlterOwnerStmt& alter) {
   refuse_if(alter.object_type != PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA,
             "OWNER TO for anything but a schema, table or view");
-  refuse_until_finalized("ALTER SCHEMA");
+  refuse_before_layout_8("ALTER SCHEMA");
   const catalog::AlterSchema step{
       .id = existing_schema(*binder.environment.catalog, alter.object->string->sval)->id,
       .owner = user_name(session, *alter.newowner)};
@@ -113,7 +113,7 @@ Task<std::string> change_schema_owner(SessionState& session, Binder& binder,
 }
 
 Task<std::string> drop_schemas(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop) {
-  refuse_until_finalized("DROP SCHEMA");
+  refuse_before_layout_8("DROP SCHEMA");
   const catalog::State& state = *binder.environment.catalog;
   std::set<uint32_t> schemas;
   std::map<uint32_t, std::string> relations;
@@ -139,7 +139,7 @@ Task<std::string> drop_schemas(SessionState& session, Binder& binder, const PgQu
 }
 
 Task<std::string> comment_on(SessionState& session, Binder& binder, const PgQuery__CommentStmt& comment) {
-  refuse_until_finalized("COMMENT");
+  refuse_before_layout_8("COMMENT");
   const Environment& environment = binder.environment;
   catalog::SetComments step;
   if (comment.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) {

@@ -36,7 +36,7 @@ bool is_poolers_utc(const Statement& statement) {
 }
 
 void apply(Settings& settings, const Statement& statement) {
-  if (!is_finalized() && is_poolers_utc(statement)) return take_utc_from_pooler(settings);
+  if (!has_layout_8() && is_poolers_utc(statement)) return take_utc_from_pooler(settings);
   const PgQuery__VariableSetStmt& set = *statement.tree().variable_set_stmt;
   const std::string_view name = set.name;
   switch (set.kind) {

@@ -27,7 +27,7 @@ bool has_finished(const catalog::State& state, const std::string& name) {
 Task<catalog::SourceDef::Terms> reader_terms(Engine& engine, catalog::SourceDef source,
                                              partition::TablePtr table) {
   catalog::SourceDef::Terms terms;
-  if (!engine.check_source || !is_finalized() || !is_enabled(source)) co_return terms;
+  if (!engine.check_source || !has_layout_8() || !is_enabled(source)) co_return terms;
   const ListReaderTerms request{table->id, reader_count(source, *table)};
   std::set<Address> nodes;
   for (uint32_t reader = 0; reader < request.readers; ++reader)

@@ -262,7 +262,7 @@ Command create_plain_view_command(Binder& binder, const Statement& statement) {
   std::vector<catalog::Step> steps{catalog::PutPlainView{view}};
   const catalog::State& state = *environment.catalog;
   const uint8_t rights = view.sources.empty() ? catalog::bit(Right::kRead) : 0;
-  if (state.layout >= 8 && state.users.contains(environment.user)) {
+  if (state.layout >= 9 && state.users.contains(environment.user)) {
     // It reads by its owner's rights, so even an administrator must own it: they may be demoted.
     const uint32_t id = view.id == 0 ? catalog::next_draft_id(state) : view.id;
     const uint8_t all = rights | catalog::bit(Right::kOwn);

@@ -14,7 +14,7 @@ constexpr size_t kTablesAtOnce = 32;
 // A table whose clock has no majority keeps no other from being confirmed.
 Task<ExecutionPtr> confirm_time(SessionState& session, Expr time) {
   session.check_writable();
-  refuse_until_finalized("CALL confirm_time");
+  refuse_before_layout_8("CALL confirm_time");
   if (time.is_null()) throw Error(code::kNullNotAllowed, "the argument of confirm_time must not be null");
   std::vector<partition::TableId> tables;
   const CatalogPtr catalog = session.engine.catalog.state();

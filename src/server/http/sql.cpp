@@ -110,7 +110,7 @@ class SqlCall {
 
   Task<> answer() {
     const bool wants_parquet = prefers_parquet(call_.request);
-    if (wants_parquet) refuse_until_finalized("Parquet");
+    if (wants_parquet) refuse_before_layout_8("Parquet");
     std::string sql = co_await read_sql(call_.connection, charge_);
     std::unique_ptr<Execution> execution =
         co_await watched(try_plain_insert(call_.services.runtime, session_, sql));

@@ -73,7 +73,7 @@ struct Event {
 
   // All of the above as one line of JSON, newline included, if the subscription asked for it.
   Bytes json;
-  Since<8> since_8;
+  Since<9> since_9;
   format::Deflated json_head;  // If it asked for that too, the line may begin here, and `json` be its rest.
 };
 

@@ -8,7 +8,7 @@ namespace millrace::window {
 struct Shard {
   uint32_t index = 0;
   uint32_t count = 1;  // A power of two.
-  Since<8> since_8;
+  Since<9> since_9;
   bool is_by_value = false;  // Only of a set's part. See Spread.
 
   auto operator<=>(const Shard&) const = default;

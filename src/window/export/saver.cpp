@@ -210,7 +210,7 @@ class Savers::Saver {
     if (changes_ && changes_->after() != saved_.restated) changes_ = nullptr;
     const Timestamp computable_from = input_cutoff(context_, *view_, marks);
     if (saved_.restated < marks.restatements_done()) co_await follow_restatements(marks);
-    if (saved_.restated == marks.restatements_done() && is_finalized()) computable_from_ = computable_from;
+    if (saved_.restated == marks.restatements_done() && has_layout_8()) computable_from_ = computable_from;
     if (!written_) {
       written_ = co_await find_written_windows(context_, view_, saved_in_);
       if (saved_.through > kBeginningOfTime) co_await report(saved_);

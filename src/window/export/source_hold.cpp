@@ -102,7 +102,7 @@ Task<> follow_erasures(const Context& context, SharedView rollup, partition::Tab
     const partition::ClockState& saved = of_windows->reading().marks;
     // Only asking shows whether they wait for a call that has failed.
     const bool is_review_due = saved.waiting_before > saved.cutoff && context.runtime.now() >= review_at;
-    if (!is_finalized() || (told >= marks.restatements.last_erasure && !is_review_due)) continue;
+    if (!has_layout_8() || (told >= marks.restatements.last_erasure && !is_review_due)) continue;
     if (const auto state = context.catalog.state(); state->version != hold.catalog_version())
       hold = SourceHold(*state, rollup->def->id);
     const uint32_t restated = hold.restated(marks);

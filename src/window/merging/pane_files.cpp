@@ -163,9 +163,8 @@ PaneFiles PaneFiles::save(std::span<const SealedPanes> sets, const std::set<Pane
   }
   writer.flush();
   Bytes manifest = to_stored(next.manifest_);
-  // 0.5.1 reads only a manifest that names no layout. Layouts 6 and 7 have the same fields for it.
-  if (const Reader in = stored_reader(manifest); in.layout() == kOldestLayout)
-    manifest = Reader(in).bytes(in.remaining());
+  // Earlier releases read only a manifest that names no layout. Layouts 6 to 8 have the same fields for it.
+  if (const Reader in = stored_reader(manifest); in.layout() < 9) manifest = Reader(in).bytes(in.remaining());
   require_room(*disk_, manifest.size(), kFreeBytesToSave);
   write_document(*disk_, path_of(kManifest), kPaneFormat, manifest.view());
 

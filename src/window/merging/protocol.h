@@ -68,7 +68,7 @@ struct ReadWindows {
     // The ends that are left. Nothing unless `held` includes the first window asked for.
     std::optional<TimeRange> rest;
     std::vector<SharedWindowVersion> window_versions;  // In the order asked for.
-    Since<8> since_8;
+    Since<9> since_9;
     Spread spread;  // A shard that is not among those says nothing else.
   };
 
@@ -90,7 +90,7 @@ struct ReadWindows {
   bool shows_states = false;  // See View.
   Since<7> since_7;
   bool together = false;  // The shards' last answers did not agree. See PullTerms.
-  Since<8> since_8;
+  Since<9> since_9;
   bool awaits_panes =
       false;  // The reader would rather wait for a set that is behind or stuck than read the table.
 };
@@ -107,7 +107,7 @@ struct ReadPage {
   bool is_closed;
   Basis basis;  // The piece's.
   uint32_t page;
-  Since<8> since_8;
+  Since<9> since_9;
   Spread spread;  // The piece's.
 };
 
@@ -127,7 +127,7 @@ struct GetLayout {
   // Those of the last answer.
   uint64_t tenure = 0;
   uint64_t version = 0;
-  Since<8> since_8;
+  Since<9> since_9;
   Widenings widenings;  // To be made first.
 };
 
@@ -146,7 +146,7 @@ struct CopyPanes {
   partition::TableId table;
   Shard shard;
   std::map<PaneSetId, PanesHad> sets;  // By key_of() their part, for that shard.
-  Since<8> since_8;
+  Since<9> since_9;
   // They are for parts that have been divided anew. A merger then gives its open panes too, or each of those
   // would have the leaders bring every open slice up to date for it alone.
   bool is_for_heirs = false;
@@ -177,7 +177,7 @@ struct DescribeShard {
     Duration processor_time{};
     uint64_t memory_bytes = 0;
     std::string suspended_for;  // "memory", "processors", or empty.
-    Since<8> since_8;
+    Since<9> since_9;
     Spread spread;  // A shard outside it tells nothing else.
   };
 

@@ -18,7 +18,7 @@ struct ChangesHeld {
   ChangePositions positions;
   TimeRanges stale;     // Panes here lack some of those changes, and are to be read again.
   uint32_t purged = 0;  // They have no trace of the records that were removed through this restatement.
-  Since<8> since_8;
+  Since<9> since_9;
   // Their finals lack some names of writes unless the clock's reading is at least this new. See Pulled.
   uint64_t clock_version = 0;
 };
@@ -50,6 +50,8 @@ struct PaneCopy {
   std::vector<PaneId> ids;        // Of all its panes, in order.
   std::vector<PackedPane> panes;  // Those that the taker lacks, or the first of them.
   Since<8> since_8;
+  Retired<std::optional<OpenPanes>, 9> open;
+  Since<9> since_9;
   std::vector<OpenPiece> pieces;  // As in OpenStatus, if it has open panes.
 };
 
@@ -60,7 +62,7 @@ struct PanesHad {
 
   Reach reach;
   std::vector<PaneId> ids;  // In order.
-  Since<8> since_8;
+  Since<9> since_9;
   Timestamp open_through = kBeginningOfTime;
 };
 

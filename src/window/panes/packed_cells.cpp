@@ -15,7 +15,7 @@ constexpr size_t kBlockCells = 2048;
 // 0.5.1 reads only a pane's first block. And taking some cells of a list is a pass over all its values.
 size_t block_cells_for(const States& states) {
   const auto is_list = [](const expr::Accumulator& state) { return lists_values(state.state()); };
-  return is_finalized() && std::ranges::none_of(states, is_list) ? kBlockCells : SIZE_MAX;
+  return has_layout_8() && std::ranges::none_of(states, is_list) ? kBlockCells : SIZE_MAX;
 }
 
 // A thorough encoding halves most keys. It would also compress long lists of strings, which is slow.

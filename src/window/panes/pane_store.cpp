@@ -198,7 +198,7 @@ SharedPane PaneStore::only(const Pane& pane, const std::function<bool(uint32_t g
 SharedPane PaneStore::hiding(const SharedPane& pane, Rows groups) {
   if (groups.empty()) return pane;
   // A follower of 0.5.1 would count the cells.
-  if (next_id_ == 0 || !is_finalized() ||
+  if (next_id_ == 0 || !has_layout_8() ||
       kCellsPerHiddenMin * (pane->hidden.size() + groups.size()) > pane->cell_count())
     return nullptr;
   Pane rest = pane->packed ? *pane : *with_cells_packed(*pane);

@@ -114,7 +114,7 @@ Task<> Readers::keep_reporting() {
         by_table[table][id] = cost;
     }
     std::erase_if(uses_, [](const auto& use) { return use.second.use_count() == 1; });
-    if (!is_finalized()) continue;
+    if (!has_layout_8()) continue;
     for (auto& [table, costs] : by_table) {
       try {
         co_await ask_first_merger(context_.router, NoteReadingCosts{table, std::move(costs)});
@@ -126,7 +126,7 @@ Task<> Readers::keep_reporting() {
 }
 
 Task<std::optional<ReadingCosts>> Readers::list_costs(partition::TableId table) const {
-  if (!is_finalized()) co_return std::nullopt;
+  if (!has_layout_8()) co_return std::nullopt;
   try {
     co_return co_await ask_first_merger(context_.router, ListReadingCosts{table});
   } catch (const Error& error) {

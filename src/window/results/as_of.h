@@ -25,7 +25,7 @@ struct AsOf {
   uint64_t open_series =
       0;  // A digest of the open panes' corrections, or by value of their cuts. See OpenStatus.
   bool is_torn = false;  // They may have half of a move, or several states of a dimension.
-  Since<8> since_8;
+  Since<9> since_9;
   bool is_by_value = false;  // The piece has a share of each group's distinct values. See value_shares.h.
 };
 

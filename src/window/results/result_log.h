@@ -26,7 +26,7 @@ struct Seen {
   bool wants_changes = false;
   Stamp changes = 0;  // The last that it got.
   bool is_suspended = false;
-  Since<8> since_8;
+  Since<9> since_9;
   Spread spread;  // Of which the copy is a part.
   // Some subscriber has yet to be sent the finals after this, though the copy may have them.
   Timestamp delivered = kEndOfTime;
@@ -62,7 +62,7 @@ struct ResultDelta {
   Stamp changes_stamp = 0;
   Cover cover;
   bool is_suspended = false;
-  Since<8> since_8;
+  Since<9> since_9;
   Spread spread;  // If that is not the copy's, the rest means nothing.
 };
 

@@ -28,7 +28,7 @@ struct Piece {
   Basis basis;         // Tells which window version those are of.
   Since<7> since_7;
   AsOf as_of;
-  Since<8> since_8;
+  Since<9> since_9;
   Spread spread;  // If it has pages: the shards of all the window's pieces.
 };
 

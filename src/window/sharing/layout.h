@@ -42,7 +42,7 @@ struct Layout {
     Bytes def;  // A PaneSetDef. Empty if its views are to do without.
     std::vector<ViewId> views;
     uint64_t version = 0;  // Of the layout in which it last changed.
-    Since<8> since_8;
+    Since<9> since_9;
     Site site;
   };
 

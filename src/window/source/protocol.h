@@ -177,6 +177,7 @@ struct OpenFound {
   // after HeldPanes::range.
   uint64_t corrections = 0;
   DimensionStamp stamp;  // Of all time.
+  Since<9> since_9;
   uint64_t scanned = 0;  // About how many stored records were read for PanesFound::panes, wanted or not.
 };
 
@@ -196,6 +197,7 @@ struct PanesWanted {
   // Only in a message, since most sets stand alike: the place there of an earlier set, which has this one's
   // positions and cuts. They are then left empty here.
   std::optional<uint32_t> stands_as;
+  Since<9> since_9;
   std::optional<Shard> part;  // Which of its groups are wanted, if not those of PullTerms::shard.
 };
 
@@ -271,6 +273,7 @@ struct PullTerms {
   std::vector<NamedVersion> versions;  // With that.
   std::optional<Cut> at;  // With kOnce and `as_of`: the very snapshots, since open panes are to be read.
   Pacing pacing;          // With kOnce.
+  Since<9> since_9;
   // With kSeal: it is for the deltas of open panes, and no final waits for it.
   bool is_for_stragglers = false;
 };
@@ -290,6 +293,7 @@ struct PullPanes {
     Since<8> since_8;
     Cut cut;                       // With a seal: that of all its panes.
     bool omits_positions = false;  // Each set's ChangesFound::positions are then those of that cut.
+    Since<9> since_9;
     // Earlier readings of the clock may lack the name of a write that the pull's seal has passed.
     uint64_t clock_version = 0;
   };

@@ -52,7 +52,7 @@ bool stand_alike(const Pull::Set& one, const Pull::Set& other) {
 std::vector<std::optional<uint32_t>> standings_of(std::span<const Pull::Set> sets) {
   std::vector<std::optional<uint32_t>> standings(sets.size());
   Rows firsts;
-  for (uint32_t i = 0; i < sets.size() && is_finalized(); ++i) {
+  for (uint32_t i = 0; i < sets.size() && has_layout_8(); ++i) {
     const auto first =
         std::ranges::find_if(firsts, [&](uint32_t set) { return stand_alike(sets[set], sets[i]); });
     if (first != firsts.end()) {
@@ -290,7 +290,7 @@ void spell_out_standings(PullPanes& request) {
 
 void omit_positions(PullPanes::Reply& reply) {
   // A node that has yet to activate this layout passes on no cut.
-  reply.omits_positions = is_finalized() && !reply.cut.empty() && reply.cut.size() == reply.served.size();
+  reply.omits_positions = has_layout_8() && !reply.cut.empty() && reply.cut.size() == reply.served.size();
   if (!reply.omits_positions) return;
   for (PanesFound& found : reply.sets) found.changes.positions.clear();
 }

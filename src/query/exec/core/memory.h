@@ -17,7 +17,7 @@ struct Allowance {
   uint64_t work_bytes = UINT64_MAX;    // Past this one operator spills.
   bool may_spill = true;               // Rows that spill wait for the end of the input, if there is one.
   std::string user;                    // Whose turns it takes.
-  Since<8> since_8;
+  Since<9> since_9;
   StatementId statement;  // That its cost counts for.
 };
 
