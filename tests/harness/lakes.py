@@ -18,26 +18,34 @@ from .cluster import Node, Port
 from .parquet import peers
 
 Rows = list[tuple[Any, ...]]
+ALL_ROWS = "SELECT * EXCLUDE (date) FROM {} ORDER BY 1, 2"
 
 
-def read(directory: Path, query: str = "SELECT * EXCLUDE (date) FROM {} ORDER BY 1, 2") -> Rows:
-    """No rows if there is no file yet."""
-    if not any(directory.rglob("*.parquet")):
+def read_copy(files: dict[str, bytes], query: str) -> Rows:
+    """DuckDB opens each file several times, and fails if it is replaced in between. So it gets a copy."""
+    if not files:
         return []
-    rows: Rows = peers("ask_duckdb_of", query.format(
-        f"read_parquet('{directory}/**/*.parquet', union_by_name = true)"))[1]
-    return rows
-
-
-def read_bucket(environment: dict[str, str], *query: str) -> Rows:
-    """DuckDB's reader of S3 is not installed, so the objects are fetched one by one, as it would."""
     with tempfile.TemporaryDirectory() as copy:
-        listed = s3.request(environment, "GET", "", {"list-type": "2"}).decode()
-        assert "<IsTruncated>false" in listed
-        for key in re.findall(r"<Key>([^<]*\.parquet)</Key>", listed):
-            (Path(copy) / key).parent.mkdir(parents=True, exist_ok=True)
-            (Path(copy) / key).write_bytes(s3.request(environment, "GET", f"/{key}"))
-        return read(Path(copy), *query)
+        for name, contents in files.items():
+            Path(copy, name).parent.mkdir(parents=True, exist_ok=True)
+            Path(copy, name).write_bytes(contents)
+        rows: Rows = peers("ask_duckdb_of", query.format(
+            f"read_parquet('{copy}/**/*.parquet', union_by_name = true)"))[1]
+        return rows
+
+
+def read(directory: Path, query: str = ALL_ROWS) -> Rows:
+    """No rows if there is no file yet."""
+    paths = directory.rglob("*.parquet")
+    return read_copy({str(path.relative_to(directory)): path.read_bytes() for path in paths}, query)
+
+
+def read_bucket(environment: dict[str, str], query: str = ALL_ROWS) -> Rows:
+    """DuckDB's reader of S3 is not installed, so the objects are fetched one by one, as it would."""
+    listed = s3.request(environment, "GET", "", {"list-type": "2"}).decode()
+    assert "<IsTruncated>false" in listed
+    keys = re.findall(r"<Key>([^<]*\.parquet)</Key>", listed)
+    return read_copy({key: s3.request(environment, "GET", f"/{key}") for key in keys}, query)
 
 
 def manifests(directory: Path) -> list[Any]:

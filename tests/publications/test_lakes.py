@@ -7,6 +7,7 @@ import queue
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
@@ -144,6 +145,26 @@ def test_a_change_rewrites_only_its_own_file(cluster: Cluster, tmp_path: Path) -
     eventually(lambda: lakes.read(tmp_path) == rows_of(table))
     changed = [path for path, contents in before.items() if path.read_bytes() != contents]
     assert len(changed) == 1 or cluster.disturbances() != disturbances
+
+
+def test_a_reader_that_holds_the_footer_of_a_replaced_file_fails(shared_cluster: Cluster,
+                                                                 tmp_path: Path) -> None:
+    """Or it would return as many of the new rows as the old file had."""
+    table = Customers(shared_cluster[0], "partitions = 1, allowed_lateness = 'forever'")
+    publish(table, tmp_path)
+    table.seal(60)
+    versions = []
+    for count in range(1, 6):
+        table.sql("DELETE FROM $t")
+        table.send(record(10 * count + number, 0) for number in range(count))
+        eventually(lambda: lakes.read(tmp_path) == rows_of(table))
+        versions += [path.read_bytes() for path in tmp_path.rglob("*.parquet")]
+    answers = []
+    for old, new in itertools.pairwise(versions):
+        footer = old[-8 - int.from_bytes(old[-8:-4], "little"):]
+        with suppress(AssertionError):
+            answers.append(lakes.read_copy({"mixed.parquet": new + footer}, "SELECT meter FROM {}"))
+    assert len(versions) == 5 and len(answers) <= 1  # Two gaps are alike once in 16,384 times.
 
 
 def test_an_erasure_is_purged_only_once_it_has_reached_the_files(shared_cluster: Cluster,

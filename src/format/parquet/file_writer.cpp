@@ -30,6 +30,7 @@ class FileWriter::Impl {
     check_names(schema_);
   }
 
+  void set_gap(size_t bytes) { gap_bytes_ = bytes; }
   void add(Batch rows) { added_ = std::move(rows); }
   void finish(std::map<std::string, std::string> notes) { notes_ = std::move(notes); }
 
@@ -55,6 +56,7 @@ class FileWriter::Impl {
     if (group_.rows == 0 && (!notes_ || is_complete_)) return std::nullopt;
     Buffer out;
     if (offset_ == 0) out.append(kMagic);
+    if (offset_ == 0 && group_.rows > 0) out.append(std::string(gap_bytes_, '\0'));
     group_.rows > 0 ? write_chunks(out) : write_footer(out);
     offset_ += out.size();
     return out.share();
@@ -140,6 +142,7 @@ class FileWriter::Impl {
 
   Schema schema_;
   size_t row_group_bytes_;
+  size_t gap_bytes_ = 0;
   ThriftWriter thrift_;
   uint64_t offset_ = 0;
 
@@ -163,6 +166,7 @@ FileWriter::FileWriter(Schema schema, size_t row_group_bytes, MakeSpoolFile make
     : impl_(std::make_unique<Impl>(std::move(schema), row_group_bytes, std::move(make_file))) {}
 FileWriter::~FileWriter() = default;
 
+void FileWriter::set_gap(size_t bytes) { impl_->set_gap(bytes); }
 void FileWriter::add(Batch rows) { impl_->add(std::move(rows)); }
 void FileWriter::finish(std::map<std::string, std::string> notes) { impl_->finish(std::move(notes)); }
 std::optional<Bytes> FileWriter::next() { return impl_->next(); }

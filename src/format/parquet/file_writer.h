@@ -17,6 +17,9 @@ class FileWriter {
   FileWriter(Schema schema, size_t row_group_bytes, MakeSpoolFile make_file = {});
   ~FileWriter();
 
+  // Leaves so many zeros before the first page, if there are any rows. Call it first.
+  void set_gap(size_t bytes);
+
   // After each of these, call next() until it gives nothing. `notes` become the file's key-value metadata.
   void add(Batch rows);
   void finish(std::map<std::string, std::string> notes = {});

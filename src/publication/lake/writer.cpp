@@ -17,6 +17,10 @@ constexpr size_t kSmallFileBytesMax = size_t{256} << 10;
 constexpr size_t kMemoryForEachLargeFile = size_t{512} << 20;
 constexpr size_t kStepBytes = size_t{4} << 20;  // That one job of a worker reads.
 constexpr size_t kStepReadsMax = 64;
+// DuckDB reads a file's footer, and opens the file again for its pages. If it was replaced in between, pages
+// that lie where the old ones did would give rows of neither version. After a gap of random length they do
+// not, so the reader fails and can try again.
+constexpr size_t kGapBytesMax = size_t{16} << 10;
 
 size_t row_group_bytes(const MemoryBudget& memory) {
   return std::clamp(memory.limit_bytes() / 128, size_t{1} << 20, size_t{32} << 20);
@@ -76,6 +80,7 @@ class Encoder {
         // It keeps a file from ever having the contents of an earlier one, which the fence relies on.
         notes_{{"millrace.write", fmt::format("{:016x}", runtime.random())}},
         charge_(runtime.memory()) {
+    file_.set_gap(runtime.random() % kGapBytesMax);
     std::ranges::move(records.scan({.time = period, .columns = live_columns(columns)}),
                       std::back_inserter(cursors_));
   }
