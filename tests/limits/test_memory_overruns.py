@@ -16,9 +16,8 @@ import pytest
 
 from harness.broker import Broker
 from harness.cluster import PROGRAM, Cluster, Node, eventually
-from harness.known import known_issue, where_it_shows
 from harness.meters import next_with, subscribe
-from harness.memory import LIMIT_MIB, TooLarge, peak_mib, within_memory
+from harness.memory import LIMIT_MIB, peak_mib, within_memory
 
 MakeCluster = Callable[..., Cluster]
 
@@ -171,6 +170,15 @@ def test_workers_that_divide_a_scan_do_not_count_on_the_same_room(make_cluster: 
 
 
 @pytest.mark.slow
+def test_reads_that_each_fit_wait_for_each_other(make_cluster: MakeCluster) -> None:
+    cluster = scan_with_eight_workers(make_cluster, 8)
+    with ThreadPoolExecutor(8) as pool:
+        counts = within_memory(cluster.nodes,
+                               lambda: list(pool.map(cluster[0].sql, ["SELECT count(*) FROM v"] * 8)))
+    assert counts == [[(8,)]] * 8
+
+
+@pytest.mark.slow
 def test_scans_of_several_views_do_not_count_on_the_same_room(make_cluster: MakeCluster) -> None:
     cluster = scan_with_eight_workers(make_cluster, 6)
     views = {"a": "id % 1000 AS k, count(*) FROM TUMBLE(t, ts, '1 second') GROUP BY 1, 2",
@@ -217,15 +225,13 @@ def test_a_final_of_as_many_rows_as_release_0_3_0_gave(small: Cluster, rows: int
     assert (window["status"], len(window["rows"])) == ("final", 3)
 
 
-@known_issue("record-3: some work around the shedding of a set is not charged", repeats=False)
 @pytest.mark.slow
 def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:
     load = "bench grid --seed 1 --meters 5000000 --speed 2 --seconds 45 --queries 1 --analysts 0 --meter-view"
     with subprocess.Popen([PROGRAM, *load.split(), "--cluster", small.addresses],
                           stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as bench:
         try:
-            with where_it_shows(TooLarge):
-                within_memory(small.nodes, lambda: time.sleep(45))
+            within_memory(small.nodes, lambda: time.sleep(45))
             assert bench.poll() in (None, 0), "the load has failed"
         finally:
             bench.kill()

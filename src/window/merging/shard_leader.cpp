@@ -467,7 +467,8 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   const size_t spare_bytes =
       std::min(context_.memory->history_bytes_max(), context_.tuning.history_bytes_max);
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes() +
-                 bytes_to_unpack(*set.holding.panes, edit.added));
+                 bytes_to_unpack(*set.holding.panes, edit.added) +
+                 bytes_to_join(*set.holding.panes, edit.added));
   try {
     MergedPanes::Applied applied = co_await offload(
         context_.runtime, set.holding.priority(Priority::kPane),

@@ -116,6 +116,7 @@ class ShardLeader {
 
   Task<> run_round(PullPlanner::Round round);
   Task<Result<Pulled>> pull_for(const PullPlanner::Round& round);
+  static size_t bytes_to_join(const Panes& held, std::span<const PackedPane> added);
   void refuse_excess(const PullPlanner::Round& round, Pulled& pulled) const;
   Task<> settle_removals(const PullPlanner::Round& round, Result<Pulled>& pulled);
   Task<> apply(SharedSet set, Edit edit);

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kPartsInShardMax = 64;
 // New shards add to the work for a while, so a table whose finals are later than this does not ask for them.
 constexpr Duration kSplitsWithin = 5s;
+// What a cell takes beside its states while its pane is joined and packed: lists of groups, and its packed
+// form.
+constexpr size_t kJoiningCellBytes = 32;
 
 // No fewer than its groups, and as many if no two partitions have the same.
 size_t cells_of_fullest_time(std::span<const PackedPane> panes) {
@@ -21,19 +24,37 @@ size_t cells_of_fullest_time(std::span<const PackedPane> panes) {
 
 }  // namespace
 
+// Panes are held packed, at a fraction of their size. Joining one with a few new cells makes all of it loose
+// again, beside its parts. That happens to one stretch between the windows' edges at a time.
+size_t ShardLeader::bytes_to_join(const Panes& held, std::span<const PackedPane> added) {
+  std::map<TimeRange, size_t> new_cells;
+  for (const PackedPane& pane : added) {
+    if (pane.id == 0) new_cells[held.set->between_edges(pane.range.begin)] += pane.cell_count;
+  }
+  size_t most = 0;
+  for (const auto& [stretch, cells] : new_cells) {
+    size_t held_cells = 0;
+    for (const SharedPane& pane : held.within(stretch)) held_cells += pane->cell_count();
+    most = std::max({most, cells, std::min(held_cells, held.keys.rows)});
+  }
+  return most * (held.set->cell_bytes + kJoiningCellBytes);
+}
+
 // A set is shed once it has more than half the room. An answer that would take it far past that is not
-// unpacked. A new view's first answer may have all its groups, and then no shorter stretch helps. So it asks
-// for more shards at once, which the leaders answer from the same scan.
+// unpacked, and nor is one that all the room would not do to join. A new view's first answer may have all its
+// groups, and then no shorter stretch helps. So it asks for more shards at once, which the leaders answer
+// from the same scan.
 void ShardLeader::refuse_excess(const PullPlanner::Round& round, Pulled& pulled) const {
   for (size_t i = 0; i < pulled.sets.size(); ++i) {
     const auto set = sets_.find(round.pull.sets[i].set->id);
     const PanesFound& found = pulled.sets[i];
     if (set == sets_.end() || found.bytes() == 0) continue;
     const Panes& held = *set->second->holding.panes;
-    if (held.memory_bytes + bytes_to_unpack(held, found.panes) + bytes_to_unpack(held, found.changes.deltas) +
-            bytes_to_unpack(held, found.open.tail) <=
-        context_.memory->room_bytes() / 8 * 5)
-      continue;
+    const size_t unpacked = held.memory_bytes + bytes_to_unpack(held, found.panes) +
+                            bytes_to_unpack(held, found.changes.deltas) +
+                            bytes_to_unpack(held, found.open.tail);
+    const size_t room = context_.memory->room_bytes();
+    if (unpacked <= room / 8 * 5 && unpacked + bytes_to_join(held, found.panes) <= room) continue;
     if (cells_of_fullest_time(found.panes) > kPartsInShardMax * context_.tuning.part_groups_max &&
         !ask_for_all_shards(*set->second) && finals_behind() < kSplitsWithin)
       listener_.on_too_few_shards(set->first);

@@ -25,6 +25,10 @@ constexpr int kAgePerPatience = 60;
 constexpr Duration kConvoyPatienceMin = 100ms;
 constexpr Duration kConvoyPatienceMax = 10s;
 constexpr uint32_t kSlicesMax = 64;
+// For a slice that others leave no room for. Their scans and merges take seconds, but panes may stay for
+// good.
+constexpr Duration kShortagePatience = 30s;
+constexpr Duration kShortagePause = 500ms;
 constexpr size_t kSmallChunkBytes = size_t{4} << 20;
 // No caller gets these. The first says that a stacked view's source must be read again. The second goes from
 // the source to the view above it, whose pinned snapshots are gone.
@@ -403,7 +407,32 @@ Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const p
   co_return Chunk{std::move(*results), {some.end, some.begin}};
 }
 
+// A refusal for memory says that the window is too large only if the slice could have had the half of the
+// room that one user may take. If it could not, and no smaller slices are left to try, it waits for the
+// others.
 Task<Chunk> Recomputation::sweep(TimeRange some, const partition::ClockState& marks) {
+  const ViewMemory& memory = *context_.memory;
+  for (std::optional<Instant> deadline;;) {
+    try {
+      co_return co_await sweep_once(some, marks);
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kOutOfMemory)) throw;
+      const size_t half = memory.room_bytes() / 2;
+      const bool is_too_large = seat_.bytes() > half;
+      workspace_ = nullptr;
+      panes_ = nullptr;
+      seat_.set(0);
+      if (slice_.count < kSlicesMax || is_too_large || memory.has_room_for(half)) throw;
+      deadline = deadline.value_or(context_.runtime.now() + kShortagePatience);
+      if (context_.runtime.now() >= *deadline) throw;
+    }
+    ++context_.runtime.metrics()["window_readers_crowded_total"];
+    pull_span_ = kEndOfTime - Timestamp();
+    co_await sleep(context_.runtime, jittered(context_.runtime, kShortagePause));
+  }
+}
+
+Task<Chunk> Recomputation::sweep_once(TimeRange some, const partition::ClockState& marks) {
   const TimeRange needed = view_->windows.covered_by(some);
   const SharedView view = view_->depends_on_window
                               ? for_one_window(*view_, needed, *context_.router.table(view_->table()))
@@ -616,12 +645,12 @@ Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& ma
         co_await pull_part({{set_, part}}, marks, has_pinned_slices() || is_repeated);
     if (pulled) hold(panes_->memory_bytes + bytes_to_unpack(*panes_, *pulled));
     if (!pulled || seat_.is_excessive()) {
-      seat_.set(2 * panes_->memory_bytes);
       // Part of a pane has about as many groups as all of it.
       const bool needs_slices = slice_.count < kSlicesMax &&
                                 part.end <= set_->between_edges(part.begin).end &&
                                 std::ranges::none_of(set_->def.states, grows_with_records);
       if (needs_slices || part.end - part.begin < kPullSpanMin) throw too_large(*view_);
+      seat_.set(2 * panes_->memory_bytes);
       pull_span_ = (part.end - part.begin) / 4;
       continue;
     }

@@ -86,6 +86,7 @@ class Recomputation {
   void annotate(WindowResult& result, const partition::ClockState& marks) const;
   SharedWindowVersion failed(WindowResult result, const partition::ClockState& marks) const;
   Task<Chunk> sweep(TimeRange some, const partition::ClockState& marks);
+  Task<Chunk> sweep_once(TimeRange some, const partition::ClockState& marks);
   Task<Chunk> sweep_in_slices(TimeRange some, const partition::ClockState& marks);
   Task<Part> sweep_part(TimeRange window, const partition::ClockState& marks);
   Task<Part> sweep_part_of_top(TimeRange window, const partition::ClockState& marks);
