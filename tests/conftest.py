@@ -1,5 +1,5 @@
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack, closing, nullcontext
 from pathlib import Path
 from typing import Any
@@ -7,6 +7,7 @@ from typing import Any
 import pytest
 
 from harness.cluster import Cluster
+from harness.cores import keep_to_share
 from harness.published import Destinations
 from harness.s3 import StandIn
 from harness.stalls import stalling
@@ -15,6 +16,27 @@ from harness.stalls import stalling
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--stalls", metavar="SEED", help="stop the tests' nodes now and then")
     parser.addoption("--longest-stall", metavar="SECONDS", type=float, default=1.5)
+    parser.addoption("--own-cores", action="store_true", help="divide the cores among the workers")
+    parser.addoption("--no-skips", action="store_true", help="fail a test that lacks a tool or a right")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    worker = getattr(config, "workerinput", None)
+    if worker and config.getoption("--own-cores"):
+        keep_to_share(int(worker["workerid"].removeprefix("gw")), worker["workercount"])
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+    report = (yield).get_result()
+    if report.skipped and not hasattr(report, "wasxfail") and item.config.getoption("--no-skips"):
+        report.outcome, report.longrepr = "failed", report.longrepr[2]
+
+
+def pytest_runtest_logreport(report: pytest.TestReport) -> None:
+    """Tells of a failure at once, since the summary may be many minutes away."""
+    if report.failed and hasattr(report, "node"):
+        print(f"\n{report.nodeid} has failed:\n{report.longreprtext[-3000:]}", flush=True)
 
 
 def pytest_make_parametrize_id(val: object) -> str | None:
@@ -24,8 +46,9 @@ def pytest_make_parametrize_id(val: object) -> str | None:
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """The longest chains of tests begin first."""
-    items.sort(key=lambda item: item.path.parent.name not in ("faults", "upgrade"))
+    """The longest chains of tests begin first, and then the longest tests."""
+    items.sort(key=lambda item: (item.path.parent.name not in ("faults", "upgrade"),
+                                 not item.get_closest_marker("slow")))
 
 
 @pytest.fixture(autouse=True)

@@ -38,9 +38,14 @@ def test_a_restore_asks_about_a_table_that_0_5_0_dropped(make_cluster: Callable[
 
 
 @pytest.mark.parametrize("has_old_leader", [False, pytest.param(True, marks=known_issue(
-    "before-finalizing: a catalog's leader of 0.5.1 does not tell an erasure of a drop", repeats=False))])
+    "before-finalizing: a catalog's leader of 0.5.1 does not tell an erasure of a drop"))])
 def test_an_erasure_that_meets_a_drop_fails_or_is_restored(make_cluster: Callable[..., Cluster],
                                                            tmp_path: Path, has_old_leader: bool) -> None:
+    for number in range(3 if has_old_leader else 1):  # After a stall, the erasure comes too late.
+        erase_during_a_drop(make_cluster, tmp_path / str(number), has_old_leader)
+
+
+def erase_during_a_drop(make_cluster: Callable[..., Cluster], backup: Path, has_old_leader: bool) -> None:
     """The statement's other table has no majority, which holds up the drop after it has the receipts."""
     cluster = previous_release(make_cluster(6, ["--memory", "400MiB"]))
     keepers = re.findall(r"(\S+) +- +up +1 ", cluster.run("status", "--wait", 120).stdout)
@@ -60,7 +65,7 @@ def test_an_erasure_that_meets_a_drop_fails_or_is_restored(make_cluster: Callabl
 
     customers, stuck = table_with(0), table_with(2)
     customers.send([record(1, 0), record(2, 0)])
-    cluster.run("backup", tmp_path)
+    cluster.run("backup", backup)
     with eraser.connect() as erasing, eraser.connect() as dropper, ThreadPoolExecutor() as pool:
         for node in silent:
             node.pause()
@@ -73,6 +78,6 @@ def test_an_erasure_that_meets_a_drop_fails_or_is_restored(make_cluster: Callabl
     assert error in (None, "42P01", "57P03")
     cluster.await_health()
     eraser.sql(f"DROP TABLE IF EXISTS {customers.table}")
-    cluster.run("restore", tmp_path, "--table", customers.table)
+    cluster.run("restore", backup, "--table", customers.table)
     with where_it_shows():
         assert error or customers.counts() == {2: 1}

@@ -10,9 +10,9 @@ class KnownIssue(Exception):
     pass
 
 
-def known_issue(reason: str, repeats: bool = True) -> pytest.MarkDecorator:
-    """The test must fail within `where_it_shows`, or may pass if the issue does not show every time."""
-    return pytest.mark.xfail(reason=reason, raises=KnownIssue, strict=repeats)
+def known_issue(reason: str, applies: bool = True) -> pytest.MarkDecorator:
+    """The test must fail within `where_it_shows`. If the issue needs a race, it tries until that shows."""
+    return pytest.mark.xfail(applies, reason=reason, raises=KnownIssue, strict=True)
 
 
 @contextmanager

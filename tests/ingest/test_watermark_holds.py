@@ -154,15 +154,15 @@ def test_a_load_of_history_holds_no_live_final(shared_cluster: Cluster, way: str
         eventually(lambda: meters.watermark() == at(500))
 
 
-# The hold of a node that stalls can lapse.
-@known_issue("hold-1: without a watermark, no load counts as history", repeats=False)
+@known_issue("hold-1: without a watermark, no load counts as history")
 def test_nor_does_one_that_began_before_the_live_feed(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], FORGIVING)
-    with closing(meters.node.connect(autocommit=False)) as connection:
-        connection.execute(insert_five(meters, 10))
-        meters.save(feed="north", progress=at(500))
-        with where_it_shows():
-            eventually(lambda: meters.watermark() == at(500), 3)
+    for _ in range(5):  # The hold of a node that stalls can lapse.
+        meters = Meters(shared_cluster[0], FORGIVING)
+        with closing(meters.node.connect(autocommit=False)) as connection:
+            connection.execute(insert_five(meters, 10))
+            meters.save(feed="north", progress=at(500))
+            with where_it_shows():
+                eventually(lambda: meters.watermark() == at(500), 3)
 
 
 def test_a_goodbye_is_no_commit(shared_cluster: Cluster) -> None:

@@ -16,7 +16,7 @@ SASL_HANDSHAKE, SASL_AUTHENTICATE, JOIN_GROUP, LOGIN_FAILED = 17, 36, 11, 58
 HAS_OLD_LIBRARY = ctypes.CDLL("librdkafka.so.1").rd_kafka_version() < 0x02060100
 
 
-@known_issue("K47: librdkafka before 2.6.1 sends its nonce twice", repeats=HAS_OLD_LIBRARY)
+@known_issue("K47: librdkafka before 2.6.1 sends its nonce twice", applies=HAS_OLD_LIBRARY)
 def test_a_scram_login_returns_the_nonce_as_kafka_4_demands(cluster: Cluster) -> None:
     given: list[str] = []
     returned: list[str] = []

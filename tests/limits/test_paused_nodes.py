@@ -115,13 +115,17 @@ def test_a_statement_that_arrives_with_its_close_is_dropped(meters: Meters, way:
 def test_a_statement_that_a_link_delays_runs_after_its_second_try(cluster: Cluster) -> None:
     """No server can tell it from a statement that was sent just now."""
     script = "DROP TABLE IF EXISTS u; CREATE TABLE u (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts')"
-    delayed, request = log_in(cluster[2]), query(script) + TERMINATE
-    delayed.sendall(request[:10])
-    cluster[0].sql(script)
-    eventually(lambda: cluster[0].http("/v1/tables/u/records", f"ts\n{at(0)}\n").status == 200)
-    delayed.sendall(request[10:])
-    if b"stood still" in rest_of(delayed):
-        pytest.skip("the machine has paused the node")
+
+    def delay_a_statement() -> bytes:
+        delayed, request = log_in(cluster[2]), query(script) + TERMINATE
+        delayed.sendall(request[:10])
+        cluster[0].sql(script)
+        eventually(lambda: cluster[0].http("/v1/tables/u/records", f"ts\n{at(0)}\n").status == 200)
+        delayed.sendall(request[10:])
+        return rest_of(delayed)
+
+    # A node that the machine pauses meanwhile can tell.
+    eventually(lambda: b"stood still" not in delay_a_statement())
     assert cluster[0].sql("SELECT count(*) FROM u") == [(0,)]
 
 

@@ -69,11 +69,14 @@ def test_views_on_views_join_one_price_while_a_node_is_lost(cluster: Cluster, op
 
 
 @pytest.mark.slow
-@known_issue("before-finalizing: a window can join two versions of a dimension", repeats=False)
+@known_issue("before-finalizing: a window can join two versions of a dimension")
 def test_they_join_one_price_before_finalizing(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = unfinalized(make_cluster())
-    with where_it_shows(TwoPrices):
-        expect_one_price(cluster, "")
+    for _ in range(10):
+        cluster = unfinalized(make_cluster())
+        with where_it_shows(TwoPrices):
+            expect_one_price(cluster, "")
+        for node in cluster.nodes:
+            node.kill()
 
 
 class TwoPrices(AssertionError):
