@@ -6,8 +6,9 @@
 #include "window/definition/erasures.h"
 
 namespace millrace::upgrade {
+namespace {
 
-std::vector<std::string> consequences_of_finalizing(const catalog::State& state) {
+std::vector<std::string> consequences_of_layout_8(const catalog::State& state) {
   std::vector<std::string> sentences;
   if (const std::vector<std::string> totals = window::saved_totals(state); !totals.empty()) {
     sentences.push_back(fmt::format(
@@ -32,6 +33,14 @@ std::vector<std::string> consequences_of_finalizing(const catalog::State& state)
         "zone "
         "are stored as UTC, and not in their table's zone.");
   }
+  return sentences;
+}
+
+}  // namespace
+
+std::vector<std::string> consequences_of_finalizing(const catalog::State& state) {
+  std::vector<std::string> sentences;
+  if (state.layout < 8) sentences = consequences_of_layout_8(state);
   return sentences;
 }
 

@@ -76,12 +76,12 @@ def traces(number: int, cluster: Cluster, decodes: bool = True) -> set[Path]:
     return files_with(number, (node.data for node in cluster.nodes), decodes)
 
 
-def previous_release(cluster: Cluster) -> Cluster:
+def previous_release(cluster: Cluster, program: Path = PREVIOUS) -> Cluster:
     """Forms it of that release's nodes."""
     for node in cluster.nodes:
-        node.program = PREVIOUS
+        node.program = program
         node.start()
-    subprocess.run([PREVIOUS, "init", cluster.addresses], cwd=cluster.directory, check=True)
+    subprocess.run([program, "init", cluster.addresses], cwd=cluster.directory, check=True)
     return cluster
 
 

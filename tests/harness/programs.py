@@ -9,6 +9,8 @@ from .cluster import ROOT
 PREVIOUS = Path(os.environ.get("MILLRACE_PREVIOUS", ROOT / "build/releases/millrace-0.5.1"))
 # The newest whose clusters must stop for an upgrade. It leaves states that later releases no longer make.
 RELEASE_0_5_0 = PREVIOUS.with_name("millrace-0.5.0")
+# The preview of 0.6, which has layout 8.
+PREVIEW = PREVIOUS.with_name("millrace-layout8")
 
 
 def with_india_an_hour_later(program: bytes) -> bytes:

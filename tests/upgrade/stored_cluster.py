@@ -1,7 +1,8 @@
 """Three nodes' data directories and their backup as a release wrote them, and what they must hold.
 
 Run this file for each release that changes a format, and commit the archives that it adds to stored/.
-The archives of earlier releases stay, so what is written here may be added to but not changed.
+The preview of 0.6 calls itself 0.6.0, so its archives were renamed. The archives of earlier releases stay,
+so what is written here may be added to but not changed.
 """
 
 import tarfile

@@ -10,18 +10,12 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
+from harness.erasure import previous_release
 from harness.meters import at
-from harness.programs import PREVIOUS
+from harness.programs import PREVIEW, PREVIOUS
 from harness.published import copy_at
 from harness.receiver import Receiver
 from utility import FIRST_SECOND, Follower, Records, Utility
-
-
-def form_previous(cluster: Cluster) -> None:
-    for node in cluster.nodes:
-        node.program = PREVIOUS
-        node.start()
-    subprocess.run([PREVIOUS, "init", cluster.addresses], check=True, timeout=60, cwd=cluster.directory)
 
 
 def back_up(utility: Utility, program: Path, location: Path) -> list[Records]:
@@ -35,10 +29,11 @@ def back_up(utility: Utility, program: Path, location: Path) -> list[Records]:
 
 
 @pytest.mark.slow
-def test_every_answer_is_right_on_the_way_there_and_back_and_there_again(make_cluster: Callable[..., Cluster],
-                                                                         tmp_path: Path) -> None:
+@pytest.mark.parametrize("earlier", [PREVIOUS, PREVIEW], ids=["0.5.1", "preview"])
+def test_every_answer_is_right_on_the_way_there_and_back_and_there_again(
+        make_cluster: Callable[..., Cluster], tmp_path: Path, earlier: Path) -> None:
     cluster = make_cluster()
-    form_previous(cluster)
+    previous_release(cluster, earlier)
     utility, follower, is_over = Utility(cluster, seed=1), Follower(cluster, "by_meter"), threading.Event()
     with ExitStack() as stack:
         receiver = stack.enter_context(closing(Receiver()))
@@ -61,9 +56,9 @@ def test_every_answer_is_right_on_the_way_there_and_back_and_there_again(make_cl
         await_each_change()
         backups = []
         # The fourth step only kills a node.
-        for step, (number, program) in enumerate([(0, PROGRAM), (1, PROGRAM), (0, PREVIOUS), (1, PROGRAM),
+        for step, (number, program) in enumerate([(0, PROGRAM), (1, PROGRAM), (0, earlier), (1, PROGRAM),
                                                   (2, PROGRAM), (0, PROGRAM)]):
-            backup = pool.submit(back_up, utility, [PREVIOUS, PROGRAM][step % 2], tmp_path / str(step))
+            backup = pool.submit(back_up, utility, [earlier, PROGRAM][step % 2], tmp_path / str(step))
             cluster[number].program = program
             cluster[number].restart()
             cluster.await_health()

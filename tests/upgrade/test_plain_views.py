@@ -1,14 +1,17 @@
 """A `*` in a plain view means the columns of the release that defined it."""
 
 from collections.abc import Callable
+from functools import partial
 
 import pytest
 
 from harness.cluster import Cluster
 from harness.erasure import previous_release, release_0_5_0, upgrade
+from harness.programs import PREVIEW
 
 
-@pytest.mark.parametrize("form", [release_0_5_0, previous_release])
+@pytest.mark.parametrize("form", [release_0_5_0, previous_release, partial(previous_release, program=PREVIEW)],
+                         ids=["0.5.0", "0.5.1", "preview"])
 def test_no_column_moves_in_a_view_of_the_systems_relations(make_cluster: Callable[..., Cluster],
                                                             form: Callable[[Cluster], Cluster]) -> None:
     """If one does, add the relation's old columns to src/query/bind/former_columns.cpp."""

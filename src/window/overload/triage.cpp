@@ -23,9 +23,10 @@ constexpr Duration kResumeAfter = 10s;
 // Sets that resume together share the scans by which they catch up.
 constexpr Duration kResumeEvery = 5s;
 constexpr Duration kReviseAfter = 20s;
-// Other programs may have had the processors for a while, so this part of the workers is then tried anyway.
-constexpr Duration kDoubtAfter = 5min;
-constexpr double kPresumedShare = 0.3;
+// Other programs may have had the processors only for a while, so sets also resume on trial.
+constexpr Duration kTryAfter = 30s;
+// A trial has passed if no set has been behind for this long. Until then, its failure is not waited out.
+constexpr Duration kTrialTakes = 10s;
 constexpr int kPatienceMax = 16;
 constexpr Duration kForgivenAfter = 10min;
 
@@ -49,6 +50,7 @@ std::vector<Triage::Key> Triage::judge(Instant now, std::span<const Load> loads)
     needed_for_finals += load.needed / std::max(load.speed, 1.0);
     behind.push_back(load);
   }
+  if (!behind.empty()) behind_at_ = now;
   if (needed <= std::max(kModestNeed, kOverloadedFrom * used)) {
     overload_ = {};
     relax(now, loads);
@@ -61,7 +63,7 @@ std::vector<Triage::Key> Triage::judge(Instant now, std::span<const Load> loads)
   if (overload_.used + overload_.used_by_others < kUsedMin * overload_.seconds) return {};
   note_overload(now);
   for (const Load& load : behind) without_revisions_.insert(load.set.first);
-  const bool is_hopeless = needed_for_finals > static_cast<double>(workers_);
+  const bool is_hopeless = needed_for_finals > static_cast<double>(workers_) || tried_at_;
   const int seconds = std::ranges::all_of(behind, &Load::may_hand_on) ? kSecondsToHandOn
                       : is_hopeless                                   ? kSecondsIfHopeless
                                                                       : kSecondsBeforeSuspending;
@@ -86,6 +88,7 @@ std::vector<Triage::Key> Triage::choose(std::vector<Load> behind) {
     if (needed > std::max(kKept * used, kUsedMin)) dearest.push_back(load.set);
   }
   affordable_ = overload.used_by_others / overload.seconds + kResumedUpTo * used;
+  tried_at_.reset();
   return dearest;
 }
 
@@ -93,9 +96,8 @@ void Triage::relax(Instant now, std::span<const Load> loads) {
   if (!overloaded_at_) return;
   const Duration calm = (now - *overloaded_at_) / patience_;
   if (calm >= kReviseAfter) has_relaxed_ |= !std::exchange(without_revisions_, {}).empty();
+  if (tried_at_ && now - std::max(*tried_at_, behind_at_) >= kTrialTakes) tried_at_.reset();
   if (calm < kResumeAfter || held_.empty() || now < resumes_from_) return;
-  if (calm >= kDoubtAfter)
-    affordable_ = std::max(affordable_, kPresumedShare * static_cast<double>(workers_));
   double needed = 0;
   std::vector<Load> held;
   for (const Load& load : loads) {
@@ -106,6 +108,8 @@ void Triage::relax(Instant now, std::span<const Load> loads) {
     }
   }
   sort_cheapest_first(held);
+  if (calm >= kTryAfter && !tried_at_ && behind_at_ != now && !held.empty())
+    begin_trial(now, needed + held.front().needed);
   held_.clear();
   for (const Load& load : held) {
     needed += load.needed;
@@ -114,6 +118,14 @@ void Triage::relax(Instant now, std::span<const Load> loads) {
   if (held_.size() == held.size()) return;
   has_relaxed_ = true;
   resumes_from_ = now + kResumeEvery;
+}
+
+// Doubling resumes hundreds of sets in a few steps, and a failure costs at most half of them.
+void Triage::begin_trial(Instant now, double needed_with_next) {
+  const double most = kOverloadedFrom * static_cast<double>(workers_);
+  if (needed_with_next <= affordable_ || needed_with_next > most) return;
+  affordable_ = std::clamp(2 * affordable_, needed_with_next, most);
+  tried_at_ = now;
 }
 
 }  // namespace millrace::window

@@ -4,8 +4,9 @@
 // Sets are *overloaded* if they are behind, and also need about all that they get. After a stall or a
 // failover they are behind too, but get more than they need. The node first asks for revisions to be dropped,
 // and then for the dearest of those sets to be suspended: soon if they need more than the whole node even
-// once the feeds have caught up, and otherwise only if that lasts. It lets a set resume only when its need
-// fits, with room to spare, in what the sets got then.
+// once the feeds have caught up, and otherwise only if that lasts. It lets a set resume when its need
+// fits, with room to spare, in what the sets got then. Since a shortage may have passed, it also resumes on
+// trial whatever the workers could carry, and waits longer after each trial that fails.
 #pragma once
 
 #include <set>
@@ -53,6 +54,7 @@ class Triage {
   void note_overload(Instant now);
   std::vector<Key> choose(std::vector<Load> behind);
   void relax(Instant now, std::span<const Load> loads);
+  void begin_trial(Instant now, double needed_with_next);
 
   size_t workers_;
   std::set<Key> held_;
@@ -60,6 +62,8 @@ class Triage {
   Overload overload_;
   double affordable_ = 0;  // For all sets together.
   std::optional<Instant> overloaded_at_;
+  Instant behind_at_;                // When a running set last was.
+  std::optional<Instant> tried_at_;  // While a trial lasts.
   Instant resumes_from_;
   bool has_relaxed_ = false;  // Since then.
   int patience_ = 1;          // Multiplies each wait. It doubles whenever relaxing has proved wrong.

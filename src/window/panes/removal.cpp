@@ -196,12 +196,24 @@ std::optional<Removal> plan_removal(const PaneStore& store, const Panes& stored,
   return removal;
 }
 
-SharedPaneSet narrowed_to(const PaneSet& set, const Batch& keys) {
+void KeyValues::add(const Batch& keys) {
+  by_key_.resize(keys.columns.size());
+  for (size_t i = 0; i < by_key_.size(); ++i) {
+    for (size_t row = 0; row < keys.rows; ++row) by_key_[i].insert(expr::constant(keys.columns[i], row));
+  }
+}
+
+size_t KeyValues::count() const {
+  size_t count = 0;
+  for (const std::set<Expr>& values : by_key_) count += values.size();
+  return count;
+}
+
+SharedPaneSet KeyValues::narrow(const PaneSet& set) const {
   PaneSetDef def = set.def;
   for (size_t i = 0; i < def.keys.size(); ++i) {
     const Expr& key = def.keys[i];
-    std::set<Expr> values;
-    for (size_t row = 0; row < keys.rows; ++row) values.insert(expr::constant(keys.columns[i], row));
+    std::set<Expr> values = by_key_[i];
     const bool has_null = std::erase_if(values, std::mem_fn(&Expr::is_null)) > 0;
     std::vector<Expr> listed{key};
     listed.insert(listed.end(), values.begin(), values.end());

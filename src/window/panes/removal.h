@@ -20,7 +20,16 @@ struct StretchPanes {
 std::optional<Removal> plan_removal(const PaneStore& store, const Panes& stored, TimeRange stretch,
                                     std::span<const PackedPane> removed, const StretchPanes& panes);
 
-// The set, for little more than the records of these groups. Its cells are the same for those.
-SharedPaneSet narrowed_to(const PaneSet& set, const Batch& keys);
+// The values that some groups have in each of their keys.
+class KeyValues {
+ public:
+  void add(const Batch& keys);
+  size_t count() const;
+  // The set, for little more than the records of those groups. Its cells are the same for them.
+  SharedPaneSet narrow(const PaneSet& set) const;
+
+ private:
+  std::vector<std::set<expr::Expr>> by_key_;
+};
 
 }  // namespace millrace::window

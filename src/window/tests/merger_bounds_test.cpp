@@ -37,6 +37,32 @@ TEST_F(MergerBounds, MoreLostCellsThanAFilterCanListAreReadWithTheirStretch) {
   EXPECT_EQ(cells_read_to_delete(8000), 0);
 }
 
+// A search for each of the stretches would be more than such a node can compile.
+TEST_F(MergerBounds, CellsThatAFaultyMeterTakesFromManyStretchesShareSearches) {
+  form(3, 1, {.allowed_lateness = std::nullopt}, kSmallNodeBytes);
+  constexpr int kStretches = 1500;
+  const TestView& view = create({.window = {1s * 2 * kStretches, 1s}, .keys = {"district"}});
+  write({}, kHour);
+  std::vector<Record> others;
+  std::vector<Record> peaks;
+  // Every third is left out, so that the stretches do not all touch.
+  for (int second = 0; peaks.size() < kStretches; second += second % 3 == 0 ? 1 : 2) {
+    others.push_back({1, kHour + 1s * second, 0, "day", 1});
+    peaks.push_back({2, kHour + 1s * second, 0, "day", 9});
+  }
+  const Timestamp end = peaks.back().time + 1s;
+  write(others, {});
+  write(peaks, end);
+  world->run_for(60s);
+  world->run(feed::edit(*router, table, {batch_of(peaks)}, router->runtime().now() + 50s));
+  records = others;
+  world->run_for(30s);
+  EXPECT_EQ(metric("window_cells_read_again_total"), kStretches);
+  EXPECT_EQ(metric("window_stale_rereads_total"), 0);
+  const TimeRange ends{end, end + 1s};
+  EXPECT_EQ(lines_of(read(0, {view.def, ends}).at(0).rows), view.model.results(records, ends)[ends.begin]);
+}
+
 TEST_F(MergerBounds, ASmallSuccessorKeepsTheSealedPanesPacked) {
   memory_of = {{0, kSmallNodeBytes}, {2, kSmallNodeBytes}};
   form();

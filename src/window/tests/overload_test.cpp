@@ -128,6 +128,34 @@ TEST_F(Overloads, ProcessorsThatOthersHadAreTriedAgain) {
   EXPECT_THAT(triage.held(), IsEmpty());
 }
 
+TEST_F(Overloads, AllThatRanBeforeAShortageResumesAfterIt) {
+  needs.assign(100, 0.017);
+  processors = 0.2;
+  run_for(1min);
+  EXPECT_GT(triage.held().size(), 90);
+  processors = 2;
+  run_for(2min);
+  EXPECT_THAT(triage.held(), IsEmpty());
+}
+
+TEST_F(Overloads, TrialsThatFailAreShortAndEverRarer) {
+  needs = {0.2, 1.2};
+  processors = 1;
+  run_for(2min);
+  suspensions = 0;
+  double worst_backlog = 0;
+  for (int second = 0; second < 3600; ++second) {
+    run_for(1s);
+    worst_backlog = std::max(worst_backlog, backlog);
+    ASSERT_FALSE(triage.held().contains(key(0)));
+  }
+  EXPECT_THAT(suspensions, testing::AllOf(testing::Ge(1), testing::Le(10)));
+  EXPECT_LT(worst_backlog, 5 * processors);
+  processors = 2;
+  run_for(10min);
+  EXPECT_THAT(triage.held(), IsEmpty());
+}
+
 TEST(PaceMeter, CountsOnlyWhatCannotBeSlowed) {
   PaceMeter meter;
   Instant now;
