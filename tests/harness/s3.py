@@ -91,9 +91,9 @@ def request(environment: dict[str, str], method: str, path: str, query: dict[str
         return response.read()
 
 
-def enable_versioning(environment: dict[str, str]) -> None:
+def set_versioning(environment: dict[str, str], status: str = "Enabled") -> None:
     request(environment, "PUT", "", {"versioning": ""},
-            b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+            f"<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>".encode())
 
 
 class Refusal(Exception):

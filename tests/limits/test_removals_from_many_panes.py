@@ -33,7 +33,7 @@ def test_deleting_a_faulty_meter_under_many_long_windows(make_cluster: Callable[
     def delete() -> None:
         node.sql("DELETE FROM t WHERE id = 3")
         final_through(SECONDS)
-        eventually(lambda: sum(each.metric("millrace_window_cells_read_again_total") for each in cluster.nodes))
+        eventually(lambda: any(n.metric("millrace_window_cells_read_again_total") for n in cluster.nodes))
 
     within_memory(cluster.nodes, delete)
     for view in 0, VIEWS - 1:

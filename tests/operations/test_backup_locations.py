@@ -164,7 +164,7 @@ def test_minio(cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path:
         assert "SignatureDoesNotMatch" in cluster.run("backup", url, env=wrong, check=False).stderr
         assert "NoSuchBucket" in cluster.run("backup", "s3://other", env=environment, check=False).stderr
 
-        s3.enable_versioning(environment)
+        s3.set_versioning(environment)
         add(cluster[0], 1, 400_000)
         cluster.run("backup", url, env=environment)
         cluster[0].sql("DROP TABLE t")
@@ -304,6 +304,20 @@ def test_a_backup_outlasts_a_leader_that_dies_in_it(cluster: Cluster, bucket: s3
     leaders = "SELECT node FROM millrace.replicas WHERE table_name = 'u' AND role = 'leader'"
     eventually(lambda: (leader.address,) in leader.sql(leaders))
     assert held(leader, "u") == 300_000
+
+
+def test_a_backup_starts_over_if_a_column_is_dropped(cluster: Cluster, bucket: s3.StandIn) -> None:
+    node = cluster[0]
+    node.sql("""CREATE TABLE t (id int, ts timestamptz, needed int NOT NULL, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 1)""")
+    node.sql("INSERT INTO t VALUES (1, '2024-01-01Z', 1)")
+    with held_up(bucket, "PUT data/.*/0/", cluster, "backup", URL, only_first=True) as backup:
+        node.sql("ALTER TABLE t DROP COLUMN needed")
+        node.sql("INSERT INTO t VALUES (2, '2024-01-01Z')")
+        cluster.leader("t").restart()
+        assert backup.wait() == 0
+    cluster.run("restore", URL, "--table", "t", "--as", "u", env=bucket.environment)
+    assert [len(row) for row in node.sql("TABLE u")] == [2, 2]
 
 
 def test_an_interrupted_restore_leaves_its_table_closed(cluster: Cluster, bucket: s3.StandIn,

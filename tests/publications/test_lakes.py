@@ -288,7 +288,7 @@ def test_nodes_are_killed_and_the_store_is_cut_off(minio: Bucket) -> None:
 @pytest.mark.parametrize("is_first", [True, False], ids=["new_file", "rewrite"])
 def test_a_write_that_was_held_up_cannot_bring_erased_rows_back(minio: Bucket, filler: int,
                                                                 is_first: bool) -> None:
-    s3.enable_versioning(minio.environment)
+    s3.set_versioning(minio.environment)
     table = Customers(minio.cluster[0], "partitions = 1, allowed_lateness = 'forever'")
     publish(table, s3.URL)
     fill(table, filler)

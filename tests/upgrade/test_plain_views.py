@@ -10,7 +10,8 @@ from harness.erasure import previous_release, release_0_5_0, upgrade
 from harness.programs import PREVIEW
 
 
-@pytest.mark.parametrize("form", [release_0_5_0, previous_release, partial(previous_release, program=PREVIEW)],
+@pytest.mark.parametrize("form", [release_0_5_0, previous_release,
+                                  partial(previous_release, program=PREVIEW)],
                          ids=["0.5.0", "0.5.1", "preview"])
 def test_no_column_moves_in_a_view_of_the_systems_relations(make_cluster: Callable[..., Cluster],
                                                             form: Callable[[Cluster], Cluster]) -> None:

@@ -4,6 +4,7 @@
 #include "backup/command/dispatcher.h"
 #include "backup/node/status.h"
 #include "catalog/model/stacked_views.h"
+#include "column/dropped.h"
 #include "partition/clock/client.h"
 #include "partition/routing/protocol.h"
 #include "window/definition/context.h"
@@ -317,7 +318,7 @@ class Backup {
     is_whole_ = state.tables.size() == present.tables.size();
     saving.previous = co_await previous_tables(archive_, state.cluster);
     co_await save_tables(saving);
-    co_await check_layout_kept(state);
+    co_await check_catalog_fits(state);
     const Manifest manifest = co_await archive_.write_contents(
         {.began_at = status_.began_at, .new_bytes = saving.written_bytes}, saving.contents);
     co_await publish(manifest);
@@ -350,12 +351,17 @@ class Backup {
     }
   }
 
-  // Or the nodes' files would have a later layout than the catalog and the headers.
-  Task<> check_layout_kept(const catalog::State& state) {
-    if (state.layout >= newest_layout()) co_return;
+  // Or the nodes' files would have a later layout than the catalog, or lack values that it demands.
+  Task<> check_catalog_fits(const catalog::State& state) {
     const Result<catalog::State> present = co_await catalog::fetch_state(session_.rpc, session_.seeds);
-    if (present && present->layout > state.layout)
+    if (!present) co_return;
+    if (present->layout > state.layout)
       throw Error(sqlstate::kChangedMeanwhile, "the cluster's upgrade has been finalized");
+    for (const auto& [name, table] : state.tables) {
+      const partition::TablePtr now = catalog::find(present->tables, table->id);
+      if (now && count_dropped(now->schema) > count_dropped(table->schema))
+        throw Error(sqlstate::kChangedMeanwhile, "a column of table {} has been dropped", name);
+    }
   }
 
   Task<> hold_lease() {

@@ -205,8 +205,11 @@ class S3Store final : public FencedStore {
            (response->status == kNotFound && parse_s3_error(response->body.view()).code != "NoSuchBucket")))
         throw replaced_by_another(key_);
       store_.body_of(request, response);
-      if (const auto version = response->headers.find("x-amz-version-id"); version != response->headers.end())
-        co_await store_.remove_versions_before(key_, version->second);
+      if (!store_.keeps_versions_) co_return;
+      // Once versioning is suspended, the earlier versions stay, and a new one's id is "null" or left out.
+      const auto version = response->headers.find("x-amz-version-id");
+      co_await store_.remove_versions_before(key_,
+                                             version == response->headers.end() ? "null" : version->second);
     }
 
    private:
@@ -354,7 +357,7 @@ class S3Store final : public FencedStore {
 
   SystemStores& stores_;
   Bucket bucket_;
-  // The answers to writes and deletions tell of that. So a bucket without versioning is never asked for its
+  // The answers about objects tell of that. So a bucket without versioning is never asked for its
   // versions, which takes further permissions.
   bool keeps_versions_ = false;
 };

@@ -32,11 +32,19 @@ class LakeFiles {
   // Says that no earlier period has records and lacks a manifest. `confirm` throws if the caller is deposed.
   Task<> note_complete_before(Timestamp time, std::function<Task<>()> confirm);
 
+  // The table has lost records of the earlier periods to retention, so their files may be the only copy. The
+  // location keeps that time, since an accepted loss can make the cluster forget it. It never falls.
+  Task<> note_expired_before(Timestamp time);
+  Task<Timestamp> expired_before();
+
  private:
+  // The key of something that another lake has left within the location, or the path of one around it.
+  Task<std::optional<std::string>> find_stranger();
   // Returns what the object has in the end.
   Task<std::string> put_unless_present(std::string key, std::string contents);
   std::string group_of(Timestamp period) const;
 
+  OpenLake open_;
   catalog::Lake lake_;
   size_t partitions_;
   std::string owner_;

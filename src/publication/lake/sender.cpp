@@ -56,6 +56,7 @@ class LakeSender::Attempt {
     tasks.push_back(keep_hearing());
     tasks.push_back(keep_writing());
     tasks.push_back(keep_rewriting());
+    tasks.push_back(keep_noting_expiry());
     co_await when_all(runtime_, std::move(tasks));
   }
 
@@ -98,6 +99,7 @@ class LakeSender::Attempt {
   // A loss can take back records, the watermark and this lake's own marks, and no partition tells of that.
   Task<> allow_for_losses(bool is_new) {
     co_await take_location();
+    expired_before_ = co_await files_.expired_before();
     Times all;
     all.add({.begin = lake_.first});
     const std::set<Timestamp> begun = co_await files_.begun_within(all);
@@ -172,6 +174,15 @@ class LakeSender::Attempt {
     }
   }
 
+  Task<> keep_noting_expiry() {
+    for (Timestamp noted = lake_.began;;) {
+      const auto expired_before = [&] { return lake_.edge_from(marks().kept_from()); };
+      while (expired_before() <= noted) co_await clock_.changed().wait();
+      noted = expired_before();
+      co_await persist([&] { return files_.note_expired_before(noted); });
+    }
+  }
+
   // The clock's history grows coarser with age, so each restatement is taken from it at once.
   Task<> keep_hearing() {
     while (true) {
@@ -208,11 +219,16 @@ class LakeSender::Attempt {
     if (times.begin < times.end) changed_.add(times);
   }
 
-  // How long a change may wait. It must be written well before the lake's hold on its records expires.
+  // How long a change may wait. It must be written well before the lake's hold on its records expires. That
+  // goes by event time, so a shorter retention or a leap of the watermark can use it up at once.
   Duration patience() const {
     const std::optional<Duration> retention = router_.table(lake_.table)->options.retention;
     if (!retention) return lake_.rewrite_every;
-    return std::min(lake_.rewrite_every, checkpoint_.mark().demand.hold(*retention) / 2);
+    const Duration half_hold = checkpoint_.mark().demand.hold(*retention) / 2;
+    const Timestamp at_risk_before = marks().seal() - *retention - half_hold;
+    const Timestamp whole_from = lake_.edge_from(marks().kept_from());
+    if (whole_from < at_risk_before && changed_.overlaps({whole_from, at_risk_before})) return 0us;
+    return std::min(lake_.rewrite_every, half_hold);
   }
 
   // The files that a later `from` gives up still get the changes that came before it. An erasure among those
@@ -323,7 +339,8 @@ class LakeSender::Attempt {
     WritePeriod request{.publication = def_.id, .period = {start, start + lake_.period}};
     request.sealed_through = std::min(request.period.end, marks().seal());
     if (is_complete && which == Write::kIfChanged) request.restated = restated_;
-    if (!is_complete || which != Write::kIfIncomplete || start < begun_before_)
+    const bool is_only_copy = is_complete && start < expired_before_;
+    if (!is_only_copy && (!is_complete || which != Write::kIfIncomplete || start < begun_before_))
       request.partitions = router_.table(lake_.table)->partition_ids();
     bool is_cut = false;
     co_await persist([&] -> Task<> {
@@ -373,7 +390,8 @@ class LakeSender::Attempt {
   Times changed_;          // Whole periods.
   bool trusts_partitions_ = true;  // To tell which of them have a change in those.
   uint32_t last_loss_ = 0;
-  Timestamp begun_before_ = kBeginningOfTime;  // Earlier periods may have been written before a loss.
+  Timestamp begun_before_ = kBeginningOfTime;    // Earlier periods may have been written before a loss.
+  Timestamp expired_before_ = kBeginningOfTime;  // Likewise expired, though the cutoff has gone back since.
   std::set<Timestamp> being_written_;
   Signal unlocked_;
   size_t failing_steps_ = 0;

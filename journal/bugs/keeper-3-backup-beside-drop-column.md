@@ -1,0 +1,9 @@
+# keeper-3: a backup beside `DROP COLUMN` restored NULLs in a `NOT NULL` column
+
+A model tester found it, every time. The backup read the catalog, the column was dropped, and later records were copied under the earlier definition.
+
+**Cause.** Nodes compare only the number of columns, which a drop leaves as it is.
+
+**Fix.** Before it writes its manifest, a backup reads the catalog again, and starts over if a table has lost a column. It already did that for a finalized upgrade.
+
+**Test.** `test_a_backup_starts_over_if_a_column_is_dropped` in `tests/operations/test_backup_locations.py`.
