@@ -63,7 +63,7 @@ def test_a_cluster_of_the_preview_keeps_its_features_and_gains_the_rest_when_fin
         assert [ask(session, statement).error for statement in new] == ["0A000"] * len(new)
 
     restart_as(cluster, PREVIEW)
-    assert node.sql("SELECT obj_description('t'::regclass, 'pg_class')") == [("meters",)]
+    assert node.sql("SELECT nspname FROM pg_namespace WHERE nspname = 'grid'") == [("grid",)]
     restart_as(cluster, PROGRAM)
     assert "writes layout 9" in cluster.run("upgrade", "--finalize", "--yes").stdout
     with node.connect() as session:

@@ -58,7 +58,7 @@ constexpr Former kFormer[] = {
     {7, "pg_catalog.pg_type",
      "oid typname typlen typarray typtype typcategory typelem typreceive typnamespace typnotnull typtypmod "
      "typbasetype typcollation typrelid typdelim"},
-    {7, "pg_catalog.pg_roles",
+    {8, "pg_catalog.pg_roles",
      "rolname rolsuper rolcreaterole rolcanlogin rolconnlimit rolinherit rolcreatedb rolvaliduntil "
      "rolreplication rolbypassrls"},
     {7, "pg_catalog.pg_tables", "schemaname tablename"},
@@ -69,6 +69,13 @@ constexpr Former kFormer[] = {
      "table_name watermark records bytes components merge_backlog_bytes partitions event_time lateness "
      "retention retained_from retention_held_by saved_windows_of allowed_lateness frozen_before valid_from "
      "colocate_with"},
+    {8, "pg_catalog.pg_class",
+     "oid relname relnamespace relkind relam relhasindex relvisible reloptions reldefinition relacl "
+     "relownername relfullname relowner relchecks relhasrules relhassubclass relhastriggers relrowsecurity "
+     "relforcerowsecurity relispartition reltablespace reloftype reltoastrelid relpersistence relreplident "
+     "reltuples relpages"},
+    {8, "pg_catalog.pg_namespace", "nspname oid nspownername nspacl nspowner"},
+    {8, "pg_catalog.pg_tables", "schemaname tablename tableowner"},
 };
 
 }  // namespace
