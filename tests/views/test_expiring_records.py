@@ -256,8 +256,10 @@ def test_saved_windows_that_a_loss_took_whole_fail(make_cluster: Callable[..., C
     cluster = make_cluster(6)
     if release == "this":
         cluster.form()
+    elif release == "0.5.0":
+        release_0_5_0(cluster)
     else:
-        (release_0_5_0 if release == "0.5.0" else previous_release)(cluster)
+        previous_release(cluster)
     readings = Readings(cluster[0])
     readings.add_view("hourly", "", "1 hour", "5 years")
     readings.load(range(10), feed="north", progress=(FIRST + 10 * HOUR).isoformat())
