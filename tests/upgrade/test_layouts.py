@@ -36,7 +36,7 @@ def test_a_machine_that_was_in_a_later_cluster_leaves_the_way_back_open(make_clu
     spare.program = None
     spare.set_option("--join", cluster.addresses)
     spare.start()
-    eventually(lambda: spare.sql("INSERT INTO t VALUES (1, '2026-01-01Z')") == [])
+    eventually(lambda: spare.http("/v1/sql", "INSERT INTO t VALUES (1, '2026-01-01Z')").status == 200)
     for node in *cluster.nodes, spare:
         with node.connect() as session:
             assert ask(session, "SELECT to_jsonb(1)").error == "0A000"
