@@ -36,5 +36,5 @@ Pure fairness would have let a few hundred past users crowd out new rows, so bel
 
 ## What is left
 
-- The rows for `CASCADE` come from the state just before the proposal. A dependent that is created during that one round trip is checked, but gets no row.
+- The rows for `CASCADE` come from the state just before the proposal. A dependent that is created during that one round trip is checked, but got no row. That was [mended later](bugs/audit-gap-cascade-without-a-row.md).
 - Changes without a row were [mended later](audit-before-the-change.md), and so was [`/metrics`](bugs/drivers-17-dropped-admin-on-cut-node.md).

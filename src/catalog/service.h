@@ -24,6 +24,11 @@ class Service {
   virtual Task<Result<>> change_for_request(Change wanted, Instant /*asked_at*/) {
     return change(std::move(wanted));
   }
+  // The same, but it fails with kChangedMeanwhile if a statement may have been committed since `version`.
+  // That serves before the upgrade is finalized, while the replicas do not check all that a change needs.
+  virtual Task<Result<>> change_unless_overtaken(Change wanted, uint64_t /*version*/, Instant asked_at) {
+    return change_for_request(std::move(wanted), asked_at);
+  }
   // For a statement that finds nothing to do: waits until any change that took the name away holds on all
   // nodes.
   virtual Task<Result<>> await_removal_of(Name /*name*/) { co_return {}; }

@@ -5,6 +5,7 @@
 #include "consensus/snapshots.h"
 #include "node/load_meter.h"
 #include "partition/host/hosted_table.h"
+#include "query/bind/validity.h"
 #include "upgrade/catalog.h"
 #include "upgrade/recoveries.h"
 #include "window/definition/demands.h"
@@ -28,7 +29,7 @@ Runtime& with_prepared_disk(Runtime& runtime) {
 Storage::Storage(Runtime& runtime, const Options& options)
     : rpc(with_prepared_disk(runtime)),
       groups(rpc, options.log),
-      catalog(rpc, groups, options.catalog, upgrade::converted_to_run),
+      catalog(rpc, groups, options.catalog, {upgrade::converted_to_run, query::check_validity}),
       scheduler(runtime, options.trees, [this] { return groups.log_pressure(); }),
       router(
           rpc,

@@ -32,6 +32,9 @@ struct Prepared {
   // The statement places local times itself, perhaps in its table's zone. So a timestamptz parameter that has
   // no offset is to be given as a timestamp without time zone.
   bool takes_table_zone = false;
+  // Set once a run has found that its table wants the parameters read otherwise. The session then describes
+  // it again. Null if it has no timestamptz parameter, for which alone that matters.
+  std::shared_ptr<bool> is_outdated;
   SessionMemory::Held memory;
 };
 

@@ -101,7 +101,7 @@ Task<std::shared_ptr<Bound>> bind(SessionState& session, Environment environment
   co_return co_await bind_by_copy(session, std::move(environment), std::move(statement));
 }
 
-Task<Prepared> load(SessionState& session, const std::string& name) {
+Task<Prepared> load_as_kept(SessionState& session, const std::string& name) {
   const auto found = session.prepared.find(name);
   if (found == session.prepared.end()) throw undefined_statement(name);
   return found->second.load(session.engine.runtime(), session.memory);
@@ -147,6 +147,23 @@ std::optional<Schema> columns_of(const SessionState& session, const Prepared& pr
   return found == session.prepared.end() ? std::nullopt : found->second.columns();
 }
 
+std::set<size_t> stored_parameters_of(const Bound& bound, size_t count) {
+  std::set<size_t> stored = bound.command.stored_parameters;
+  for (size_t i = 0; i < count && bound.binder.environment.context.refuses_unclear_times; ++i)
+    stored.insert(i);
+  return stored;
+}
+
+// Its times were read before it was bound, and its name may have come to mean another kind of table.
+void check_parameters_were_read_right(const Prepared& prepared, const Bound& bound) {
+  if (!prepared.is_outdated ||
+      (prepared.takes_table_zone == bound.command.takes_table_zone &&
+       prepared.stored_parameters == stored_parameters_of(bound, prepared.parameter_types.size())))
+    return;
+  *prepared.is_outdated = true;
+  throw changed_result_type();
+}
+
 Task<Prepared> describe(SessionState& session, Statement statement, ParameterTypes types,
                         ArrayParameters arrays) {
   const Node& node = statement.tree();
@@ -156,7 +173,7 @@ Task<Prepared> describe(SessionState& session, Statement statement, ParameterTyp
   if (std::optional<Command> command = session_command(session, prepared.statement)) {
     prepared.columns = std::move(command->columns);
   } else if (is(&node, PG_QUERY__NODE__NODE_EXECUTE_STMT)) {
-    prepared.columns = (co_await load(session, node.execute_stmt->name)).columns;
+    prepared.columns = (co_await load_as_kept(session, node.execute_stmt->name)).columns;
   } else if (!is(&node, PG_QUERY__NODE__NODE_PREPARE_STMT)) {
     Environment environment = environment_of(session);
     environment.parameter_types = types;
@@ -176,13 +193,27 @@ Task<Prepared> describe(SessionState& session, Statement statement, ParameterTyp
     prepared.rows_per_execution = bound->command.rows_per_execution;
     prepared.inserts_records = bound->command.inserts_records;
     prepared.takes_table_zone = bound->command.takes_table_zone;
-    prepared.stored_parameters = bound->command.stored_parameters;
-    if (bound->binder.environment.context.refuses_unclear_times) {
-      for (size_t i = 0; i < prepared.parameter_types.size(); ++i) prepared.stored_parameters.insert(i);
-    }
+    prepared.stored_parameters = stored_parameters_of(*bound, prepared.parameter_types.size());
+    if (std::ranges::count(prepared.parameter_types, expr::kTimestamp) > 0)
+      prepared.is_outdated = std::make_shared<bool>();
   }
   session.audit.forget();
   co_return prepared;
+}
+
+Task<Prepared> load(SessionState& session, std::string name) {
+  const Prepared kept = co_await load_as_kept(session, name);
+  if (!kept.is_outdated || !*kept.is_outdated) co_return kept;
+  if (!session.current) session.note_statement();
+  Prepared renewed =
+      co_await describe(session, kept.statement, {kept.parameter_types.begin(), kept.parameter_types.end()},
+                        kept.array_parameters);
+  // The client goes by these.
+  renewed.columns = kept.columns;
+  renewed.declared_oids = kept.declared_oids;
+  KeptStatement successor(session.memory, std::move(renewed), name);
+  session.prepared.insert_or_assign(name, std::move(successor));
+  co_return co_await load_as_kept(session, name);
 }
 
 Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets sets,
@@ -237,7 +268,7 @@ Column later_argument_of(Environment environment, const Node& node, Type type, b
   }
 }
 
-Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
+Task<ExecutionPtr> run_execute(SessionState& session, Statement statement, bool may_retry = true) {
   const PgQuery__ExecuteStmt& execute = *statement.tree().execute_stmt;
   Environment environment = environment_of(session);
   co_await session.show_catalog_to(environment);
@@ -265,7 +296,12 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
   };
   auto [parameters, later] =
       co_await compute_here_if_short(session.engine.runtime(), Priority::kIntake, evaluate);
-  co_return co_await run(session, prepared, {std::move(parameters)}, std::move(later));
+  try {
+    co_return co_await run(session, prepared, {std::move(parameters)}, std::move(later));
+  } catch (const Error&) {
+    if (!may_retry || !prepared.is_outdated || !*prepared.is_outdated) throw;
+  }
+  co_return co_await run_execute(session, std::move(statement), false);
 }
 
 Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared, ParameterSets sets,
@@ -280,6 +316,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   const std::shared_ptr<Bound> bound = co_await bind(session, std::move(environment), prepared.statement);
   session.has_bound = true;
   check_columns(prepared, bound->command.columns.value_or(Schema()));
+  check_parameters_were_read_right(prepared, *bound);
   // No snapshot outlasts its statement, so one such statement is all that this level can promise.
   const bool reads_relations = !bound->binder.environment.relations_used.empty();
   refuse_if(reads_relations && std::exchange(session.current->has_read_relations, true) &&

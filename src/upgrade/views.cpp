@@ -12,8 +12,8 @@
 #include "query/parse/syntax.h"
 #include "query/statement.h"
 #include "upgrade/early_zone_rules.h"
+#include "window/definition/bindings.h"
 #include "window/definition/old_plans.h"
-#include "window/read/records.h"
 
 namespace millrace::upgrade {
 namespace {
@@ -117,8 +117,7 @@ void add_columns_of_saved_rows(catalog::State& state) {
     const auto view = catalog::find(state.views, old->rollup->view);
     partition::TableDef table = *old;
     try {
-      std::ranges::move(window::saved_row_columns(*catalog::find(state.tables, view->table), *view),
-                        std::back_inserter(table.schema));
+      std::ranges::move(window::saved_row_columns(*view), std::back_inserter(table.schema));
     } catch (const Error& error) {
       spdlog::warn("the saved windows of view \"{}\" cannot be converted: {}", view->name, error.message());
     }

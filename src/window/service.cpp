@@ -267,6 +267,7 @@ Task<std::vector<ViewStatus>> Service::status() {
       status.finals_behind.reset();
     }
     impl_->describe_rollup(*view, by_name.back());
+    if (impl_->views.fault_of(ViewId{view->plan_id()})) status.suspended_for = "invalid";
   }
   co_return by_name;
 }

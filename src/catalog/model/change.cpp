@@ -32,19 +32,57 @@ void apply_change(State& state, const ClearTombstones& clear) {
   for (const uint64_t version : clear.versions) state.tombstones.erase(version);
 }
 
-void apply_change(State& state, Together together) {
+void check_same_options(const State& state, const ReplaceView& replace) {
+  const Views::Ptr old = state.views.find(replace.view.id);
+  if (!replace.keeps_results || !old || fingerprint(*old) == replace.source_fingerprint) return;
+  throw Error(sqlstate::kChangedMeanwhile, "\"{}\" was changed by another statement", old->name);
+}
+
+// By the rules of layout 9, under which it does what it would do as a transaction of its own.
+void apply_in_turn(State& state, Step step) {
+  if (const auto* replace = std::get_if<ReplaceView>(&step)) check_same_options(state, *replace);
+  if (const auto* drop = std::get_if<DropUser>(&step)) {
+    inherit_rights(state);
+    const State before = state;
+    apply_change(state, *drop);
+    return remember_lost_owners(before, *drop, state);
+  }
+  if (const auto* grant = std::get_if<Grant>(&step)) hand_over_views(state, *grant);
+  std::visit([&](auto& held) { apply_change(state, std::move(held)); }, step);
+}
+
+void apply_steps(State& state, Together together, uint32_t layout) {
   // A draft's state hands out draft ids itself.
   const uint32_t first_id = std::min(state.next_id, kFirstDraftId);
   for (Step& step : together.steps) {
-    for_each_id(step, [&](uint32_t& id) { id = is_draft_id(id) ? id - kFirstDraftId + first_id : id; });
+    const auto* replace = std::get_if<ReplaceView>(&step);
+    const uint32_t* overlooked = layout < 9 && replace != nullptr ? &replace->view.replacement : nullptr;
+    for_each_id(step, [&](uint32_t& id) {
+      if (is_draft_id(id) && &id != overlooked) id = id - kFirstDraftId + first_id;
+    });
     add_oidc_role_for(state, step);
-    std::visit([&](auto& held) { apply_change(state, std::move(held)); }, step);
+    if (layout >= 9) {
+      apply_in_turn(state, std::move(step));
+    } else {
+      std::visit([&](auto& held) { apply_change(state, std::move(held)); }, step);
+    }
+  }
+}
+
+void check_drops_no_more(const State& before, const std::set<uint32_t>& may_drop, const State& after) {
+  for (const Dropped& dropped : dropped_between(before, after)) {
+    if (may_drop.contains(dropped.id)) continue;
+    throw Error(sqlstate::kChangedMeanwhile, "\"{}\" was defined by another statement", dropped.name);
   }
 }
 
 }  // namespace
 
 std::string fingerprint(const ViewDef& view) { return sha256(view.plan.view()); }
+std::string fingerprint(const ViewDef& view, partition::TableId table) {
+  return fmt::format("{} {}", fingerprint(view),
+                     std::ranges::find(view.dimensions, table) - view.dimensions.begin());
+}
 std::string fingerprint(const PlainView& view) {
   std::string meaning = view.sql;
   for (const std::string& schema : view.search_path) meaning += '\0' + schema;
@@ -72,6 +110,7 @@ void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   }
   if (auto* replace = std::get_if<ReplaceView>(&step)) {
     visit(replace->view.id);
+    visit(replace->view.replacement);
     visit(replace->view.table);
     if (replace->view.source != 0) visit(replace->view.source);
     std::ranges::for_each(replace->view.dimensions, visit);
@@ -146,14 +185,22 @@ Result<State> changed(State state, const Change& change, uint32_t layout) {
     if (together != nullptr) check_authority(state, *together, layout);
     const State before = state;
     ++state.version;
-    std::visit([&](const auto& held) { apply_change(state, held); }, change);
+    const auto apply = [&]<class Kind>(const Kind& held) {
+      if constexpr (std::is_same_v<Kind, Together>) {
+        apply_steps(state, held, layout);
+      } else {
+        apply_change(state, held);
+      }
+    };
+    std::visit(apply, change);
     if (!steps_of_kind<DropTable>(change).empty() || !steps_of_kind<DropView>(change).empty() ||
         state.schemas != before.schemas)
       forget_all_about_dropped(state);
     if (state.users != before.users) inherit_rights(state);
     if (layout < 3) return state;
-    remember_lost_owners(before, change, state);
+    if (together == nullptr || layout < 9) remember_lost_owners(before, change, state);
     if (together != nullptr && layout >= 7) check_effects(before, *together, state);
+    if (together != nullptr && together->may_drop) check_drops_no_more(before, *together->may_drop, state);
     if (together != nullptr) check_room(before, *together, state);
     if (layout < 6) return state;
     if (const auto* relocate = std::get_if<Relocate>(&change)) count_move(state, relocate->table);

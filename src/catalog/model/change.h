@@ -40,6 +40,8 @@ struct AlterTable {
 // Each stands for a view's query, whatever its name and id.
 std::string fingerprint(const ViewDef& view);
 std::string fingerprint(const PlainView& view);
+// A plan names its dimensions by place. This also says in which place the view has `table`.
+std::string fingerprint(const ViewDef& view, partition::TableId table);
 
 // Changes nothing. It goes with a view that reads a table's open column, and fails unless that still takes
 // the fields that it took when the view was defined.
@@ -104,7 +106,8 @@ struct ReplaceView {
   // It computes just what the plan with its plan_id() does, so all that goes by that id stays.
   bool keeps_results = false;
   Since<6> since_6;
-  std::string source_fingerprint;  // As in CreateView.
+  // As in CreateView. With `keeps_results` it is of the view itself, as the statement saw it.
+  std::string source_fingerprint;
 };
 
 // Creates it; or if it has an id, replaces that view, whose columns it must begin with.
@@ -403,6 +406,9 @@ struct Together {
   Since<4> since_4;
   std::optional<uint64_t>
       memory_bytes;  // The proposing node's, which limits the plans of materialized views.
+  Since<9> since_9;
+  // If it has CASCADE: the ids of all that it may drop, of which the audit log has been told.
+  std::optional<std::set<uint32_t>> may_drop;
 };
 
 // Stored by position: add new kinds at the end.

@@ -49,7 +49,7 @@ void check_names_for_lakes(const State& state, uint32_t table, const Schema& bef
 std::map<std::string, std::string> fingerprints_of_views(const State& state, uint32_t table) {
   std::map<std::string, std::string> all;
   for (const auto& [name, view] : state.views) {
-    if (depends_on(*view, table)) all[name] = fingerprint(*view);
+    if (depends_on(*view, table)) all[name] = fingerprint(*view, table);
   }
   for (const auto& [name, view] : state.plain_views) {
     if (!depends_on(*view, table)) continue;
@@ -70,10 +70,6 @@ void follow_columns(State& state, uint32_t table, const Schema& before, const Sc
   if (count_dropped(before) == count_dropped(after)) return;
 
   const auto is_gone = [&](uint32_t column) { return column < after.size() && is_dropped(after[column]); };
-  for (const auto& [name, policy] : row_security_of(state, table).policies) {
-    if (std::ranges::any_of(policy->condition.columns, is_gone))
-      throw Error(sqlstate::kChangedMeanwhile, "policy \"{}\" was defined by another statement", name);
-  }
   if (const auto old = state.comments.extract(table)) {
     Comments kept = *old.mapped();
     std::erase_if(kept, [&](const auto& comment) { return comment.first > 0 && is_gone(comment.first - 1); });

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "catalog/model/column_changes.h"
 #include "catalog/model/logins.h"
 #include "catalog/model/row_security.h"
 
@@ -71,11 +70,6 @@ void apply_change(State& state, const ChangePolicy& change) {
   if (const std::optional<Policy>& policy = change.after) {
     if (security.policies.contains(policy->name))
       throw duplicate_policy(state, change.relation, policy->name);
-    for (const uint32_t column : policy->condition.columns) {
-      if (is_dropped_column(state, change.relation, column))
-        throw Error(sqlstate::kChangedMeanwhile, "a column of \"{}\" was dropped by another statement",
-                    relation);
-    }
     for (const std::string& role : policy->roles) {
       if (!change.before || !change.before->roles.contains(role)) existing_user(state, role);
     }

@@ -52,9 +52,14 @@ void apply_change(State& state, CreateTable create) {
 void apply_change(State& state, AlterTable alter) {
   TableDef table = existing_table(state.tables, alter.table.id);
   check_unchanged(table, alter.table);
+  const auto is_checked = [&]<class View>(const View& view) {
+    if constexpr (std::is_same_v<View, ViewDef>) {
+      if (state.layout >= 9) return alter.views_checked->contains(fingerprint(view, table.id));
+    }
+    return alter.views_checked->contains(fingerprint(view));
+  };
   const auto check_view = [&](const auto& named) {
-    if (!depends_on(*named.second, table.id) || alter.views_checked->contains(fingerprint(*named.second)))
-      return;
+    if (!depends_on(*named.second, table.id) || is_checked(*named.second)) return;
     throw Error(sqlstate::kChangedMeanwhile, "view \"{}\" was defined by another statement", named.first);
   };
   if (alter.views_checked) {

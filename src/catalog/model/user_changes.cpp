@@ -66,6 +66,30 @@ void apply_change(State& state, const Grant& grant) {
   check_admin_remains(state);
 }
 
+std::vector<Author> authors_for(const State& state, std::string_view name) {
+  const auto user = find(state.users, name);
+  if (!user || user->has(Right::kAdmin, kEveryRelation)) return {};
+  return {{user->name, user->incarnation}};
+}
+
+void hand_over_views(State& state, const Grant& grant) {
+  if (grant.revoke || (grant.rights & bit(Right::kOwn)) == 0) return;
+  for (const uint32_t relation : grant.relations) {
+    // A grant on a plain view goes by its owner's rights anyway.
+    if (const auto found = find(state.plain_views, relation); found && !found->authors.empty()) {
+      PlainView view = *found;
+      view.authors.clear();
+      put(state.plain_views, std::move(view));
+    }
+    if (const auto found = find(state.views, relation); found && !found->authors.empty()) {
+      inherit_rights(state);  // An earlier step may have left the new owner's out.
+      ViewDef view = *found;
+      view.authors = authors_for(state, grant.user);
+      put(state.views, std::move(view));
+    }
+  }
+}
+
 void remember_lost_owners(const State& before, const Change& change, State& after) {
   const auto is_admin = [](const User& user) { return user.has(Right::kAdmin, kEveryRelation); };
   const auto remember = [&](const User& owner) {

@@ -26,11 +26,11 @@ consensus::GroupOptions options_in(const State& state) {
 }  // namespace
 
 CatalogReplica::CatalogReplica(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announcer,
-                               Upgrade upgrade, const State& state)
+                               Rules rules, const State& state)
     : rpc_(rpc),
       copy_(copy),
       announcer_(announcer),
-      upgrade_(std::move(upgrade)),
+      rules_(std::move(rules)),
       group_(groups, kGroup, options_in(state), kPath, *this) {}
 
 bool CatalogReplica::must_hold(consensus::Host& groups, const State& state, const Address& self) {
@@ -61,11 +61,7 @@ Task<CatalogReplica::Verdict> CatalogReplica::propose(Proposal proposal, Address
   if (const auto* outcome = outcome_of(proposal.id)) co_return *outcome;
   const bool is_statement = LastStatements::is_statement(proposal.change);
   const std::optional<uint64_t> judged_at = is_statement ? proposal.judged_at : std::nullopt;
-  if (!pending_.contains(proposal.id) && is_stale(judged_at, origin)) {
-    co_return Error(
-        sqlstate::kUnavailable,
-        "the node stood still with this request while other statements were committed; send it again");
-  }
+  if (!pending_.contains(proposal.id) && is_stale(judged_at, origin)) co_return stale_request();
   const auto [pending, is_first] = pending_.try_emplace(proposal.id, proposal.expiry.at);
   const Future<Verdict> verdict = pending->second.waiters.emplace_back(rpc_.runtime());
   if (!is_first) co_return co_await verdict;
@@ -185,10 +181,24 @@ void CatalogReplica::apply_proposal(const Proposed& proposed) {
   if (const auto pending = pending_.extract(proposed.id)) pending.mapped().answer(outcome);
 }
 
+// The other nodes are sent only the changes that have passed. A restore logs no transactions: it brings back
+// a view as its backup has it, valid or not.
+Result<State> CatalogReplica::if_valid(const Bytes& change) const {
+  Result<State> next = replayed(*stored_.state, change);
+  Reader in = stored_reader(change);
+  if (!next || in.layout() < 9 || !std::holds_alternative<Together>(decode<Change>(in))) return next;
+  try {
+    rules_.check_validity(*stored_.state, *next);
+  } catch (const Error& error) {
+    return std::unexpected(error);
+  }
+  return next;
+}
+
 std::optional<Error> CatalogReplica::apply_once(const Proposed& proposed) {
   const auto& [id, origin, change] = proposed;
   if (const auto* outcome = outcome_of(id)) return *outcome;
-  Result<State> next = replayed(*stored_.state, change);
+  Result<State> next = if_valid(change);
   if (next) {
     if (LastStatements::is_statement(from_stored<Change>(change)))
       last_statements_.note(next->version, origin);
@@ -276,7 +286,7 @@ Task<> CatalogReplica::catch_up() {
 // This replica does not count as leading meanwhile. If an earlier proposal takes the version, it tries again.
 Task<> CatalogReplica::upgrade() {
   spdlog::info("converting the catalog, which another release or build has left");
-  State next = upgrade_(*stored_.state);
+  State next = rules_.upgrade(*stored_.state);
   ++next.version;
   const Command whole = std::make_shared<const State>(std::move(next));
   if (!co_await group_.propose(to_stored(whole))) co_await sleep(rpc_.runtime(), 100ms);

@@ -15,10 +15,14 @@ class CatalogReplica : private consensus::SmallMachine {
   static constexpr consensus::GroupId kGroup{kKeepers, 0};
   using Verdict = Result<std::optional<Error>>;
 
-  // Converts a state that another program has left.
-  using Upgrade = std::function<State(State)>;
+  // What only the layers above can do, since it takes reading the views' plans.
+  struct Rules {
+    std::function<State(State)> upgrade;  // Converts a state that another program has left.
+    // Throws if a transaction has made something invalid.
+    std::function<void(const State& before, const State& after)> check_validity;
+  };
 
-  CatalogReplica(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announcer, Upgrade upgrade,
+  CatalogReplica(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announcer, Rules rules,
                  const State& state);
 
   // As partition::must_hold().
@@ -84,6 +88,7 @@ class CatalogReplica : private consensus::SmallMachine {
   void apply_piece(Piece piece);
   void apply_proposal(const Proposed& proposed);
   std::optional<Error> apply_once(const Proposed& proposed);
+  Result<State> if_valid(const Bytes& change) const;
   bool is_stale(std::optional<uint64_t> judged_at, const Address& origin) const;
   const std::optional<Error>* outcome_of(uint64_t id) const;
   Bytes save() const override { return to_stored(stored_); }
@@ -105,7 +110,7 @@ class CatalogReplica : private consensus::SmallMachine {
   Rpc& rpc_;
   Copy& copy_;
   Announcer& announcer_;
-  Upgrade upgrade_;
+  Rules rules_;
   Stored stored_;
   LastStatements last_statements_;
   consensus::Term proven_loss_ = 0;

@@ -68,15 +68,19 @@ Duration patience_for(const State& state, const Change& change) {
   return kChangePatience + collecting + kPerMebibyte * static_cast<int64_t>(bytes_of_rows(change) >> 20);
 }
 
+std::unexpected<Error> overtaken() {
+  return fail(sqlstate::kChangedMeanwhile, "another statement came first");
+}
+
 }  // namespace
 
 ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options,
-                                     CatalogReplica::Upgrade upgrade)
+                                     CatalogReplica::Rules rules)
     : rpc_(rpc),
       runtime_(rpc.runtime()),
       groups_(groups),
       options_(std::move(options)),
-      upgrade_(std::move(upgrade)),
+      rules_(std::move(rules)),
       changes_(runtime_),
       copy_(runtime_, groups.options().file_age_max,
             std::bind_front(&ReplicatedService::log_new_shards, this),
@@ -186,7 +190,7 @@ void ReplicatedService::publish(StatePtr state) {
   try {
     if (CatalogReplica::must_hold(groups_, *state, rpc_.self())) {
       if (!keeper_)
-        keeper_ = std::make_unique<CatalogReplica>(rpc_, groups_, copy_, announcer_, upgrade_, *state);
+        keeper_ = std::make_unique<CatalogReplica>(rpc_, groups_, copy_, announcer_, rules_, *state);
       keeper_->group().set_voters(state->keepers);
     } else if (keeper_ || has_synced_) {  // It may have stopped being one while it was down.
       rebalancer_.reset();
@@ -303,14 +307,38 @@ Task<> ReplicatedService::log_plan() {
   }
 }
 
-Task<Result<>> ReplicatedService::change_for_request(Change change, Instant asked_at) {
+// With Proposal::judged_at, a leader of any release keeps out the statements of other nodes. This keeps out
+// the transactions of this one.
+Task<Result<>> ReplicatedService::propose(Proposal proposal, Instant asked_at) {
+  const Duration patience = patience_for(*state_, proposal.change);
+  if (!std::holds_alternative<Together>(proposal.change))
+    co_return co_await consult(std::move(proposal), patience, asked_at);
+  const bool goes_alone = proposal.judged_at.has_value();
+  if (goes_alone && proposing_ > 0) co_return overtaken();
+  ++proposing_;
+  proposes_alone_ |= goes_alone;
+  const auto ending = on_release([this, goes_alone] {
+    --proposing_;
+    proposes_alone_ &= !goes_alone;
+    proposal_ended_.notify();
+  });
+  if (goes_alone) {
+    // This also settles any that this node has left in doubt.
+    if (const Result<> synced = co_await consult(std::nullopt, patience); !synced) co_return synced;
+    if (state_->version != *proposal.judged_at) co_return overtaken();
+  }
+  while (proposes_alone_ && !goes_alone) co_await proposal_ended_.wait();
+  co_return co_await consult(std::move(proposal), patience, asked_at);
+}
+
+Task<Result<>> ReplicatedService::make(Change change, std::optional<uint64_t> judged_at, Instant asked_at) {
   if (state_->cluster == 0) co_return fail(sqlstate::kUnavailable, "this node belongs to no cluster yet");
   const Result<> is_free = co_await tombstones_.await_named(names_given_by(change));
   if (!is_free) co_return is_free;
   if (!has_layout_8()) co_await add_receipts(router_, state_, change);  // A leader of 0.5.1 collects none.
   const StatePtr before = state_;
   const Result<> made =
-      co_await consult(Proposal{runtime_.random(), change}, patience_for(*before, change), asked_at);
+      co_await propose({.id = runtime_.random(), .change = change, .judged_at = judged_at}, asked_at);
   if (!made) co_return made;
   const StatePtr after = state_;
   Result<> fenced = co_await await_fences(router_, before, after);
@@ -364,6 +392,8 @@ Task<> ReplicatedService::run_syncs() {
 Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Duration patience,
                                           Instant asked_at) {
   const Instant deadline = runtime_.now() + patience;
+  // Whether a refusal as stale means only that it must be judged again. A try without a reply may yet count.
+  bool may_be_overtaken = proposal && proposal->judged_at;
   for (int tries = 0; runtime_.now() < deadline && !stop(); ++tries) {
     if (tries > 1) co_await sleep(runtime_, std::min<Duration>(kRetryPause * tries, 200ms));
     const bool was_empty = copy_.newest()->cluster == 0;
@@ -373,12 +403,16 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
       leader_.clear();
       continue;
     }
-    if (asked_at < runtime_.last_pause().ended) proposal->judged_at = versions_.at(asked_at);
+    if (asked_at < runtime_.last_pause().ended) {
+      proposal->judged_at = std::min(versions_.at(asked_at), proposal->judged_at.value_or(UINT64_MAX));
+      may_be_overtaken = false;
+    }
     // Machines' clocks run at slightly different rates.
     if (proposal)
       proposal->expiry = {leader_time_.run, leader_time_.at + (deadline - leader_time_heard_at_) * 9 / 10};
     const Result<Consult::Reply> reply =
         co_await ask(asked, proposal, was_empty ? kWholeCatalogPatience : patience);
+    may_be_overtaken &= reply.has_value();
     const bool absorbed = reply && copy_.absorb(reply->update);
     if (!absorbed || !reply->confirmed) {
       leader_ = absorbed && reply->leader != asked ? reply->leader : "";
@@ -388,6 +422,8 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
     leader_ = asked;
     is_down_ = false;
     while (state_->version < reply->version) co_await changes_.wait();
+    if (may_be_overtaken && reply->refusal && reply->refusal->message() == stale_request().message())
+      co_return overtaken();
     if (reply->refusal) co_return std::unexpected(*reply->refusal);
     co_return {};
   }

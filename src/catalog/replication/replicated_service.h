@@ -32,8 +32,7 @@ class ReplicatedService final : public Service {
   // Called with each new state before anything else can see it, and with state() already showing it.
   using Observer = std::function<void(const State&)>;
 
-  ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options,
-                    CatalogReplica::Upgrade upgrade);
+  ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options, CatalogReplica::Rules rules);
   // Calls `observer` with the state on disk, and begins to follow the cluster.
   void start(Observer observer);
 
@@ -42,7 +41,12 @@ class ReplicatedService final : public Service {
   Task<Result<>> change(Change change) override {
     return change_for_request(std::move(change), Instant::max());
   }
-  Task<Result<>> change_for_request(Change change, Instant asked_at) override;
+  Task<Result<>> change_for_request(Change change, Instant asked_at) override {
+    return make(std::move(change), std::nullopt, asked_at);
+  }
+  Task<Result<>> change_unless_overtaken(Change change, uint64_t version, Instant asked_at) override {
+    return make(std::move(change), version, asked_at);
+  }
   Task<Result<>> await_removal_of(Name name) override { return tombstones_.await_named({std::move(name)}); }
   Task<Result<>> sync() override;
   Task<> sync_if_out_of_touch() override;
@@ -97,6 +101,8 @@ class ReplicatedService final : public Service {
   Task<> compare_copies(Address node);
   Task<> announce_self();
   Task<> log_plan();
+  Task<Result<>> make(Change change, std::optional<uint64_t> judged_at, Instant asked_at);
+  Task<Result<>> propose(Proposal proposal, Instant asked_at);
   Task<> run_syncs();
   Task<Result<>> consult(std::optional<Proposal> proposal, Duration patience,
                          Instant asked_at = Instant::max());
@@ -123,7 +129,7 @@ class ReplicatedService final : public Service {
   Runtime& runtime_;
   consensus::Host& groups_;
   ServiceOptions options_;
-  CatalogReplica::Upgrade upgrade_;
+  CatalogReplica::Rules rules_;
   Observer observer_;
   CommandWrapper wrap_command_ = [](const Caller&, const Administer&, Task<> change) { return change; };
   StatePtr state_;
@@ -140,6 +146,11 @@ class ReplicatedService final : public Service {
   consensus::Term rebalancer_term_ = 0;
   std::list<std::vector<partition::TablePtr>> drops_;  // From the collection of receipts to the verdict.
   Signal drop_ended_{runtime_};
+
+  // The transactions that this node is proposing, and whether one of them must be alone.
+  size_t proposing_ = 0;
+  bool proposes_alone_ = false;
+  Signal proposal_ended_{runtime_};
 
   VersionHistory versions_;
   const uint64_t run_;

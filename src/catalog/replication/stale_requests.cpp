@@ -12,6 +12,11 @@ bool is_any_of(const Change& change) {
 
 }  // namespace
 
+Error stale_request() {
+  return {sqlstate::kUnavailable,
+          "the node stood still with this request while other statements were committed; send it again"};
+}
+
 void VersionHistory::note(Runtime& runtime, uint64_t version) {
   if (versions_.size() == kVersionsKept) versions_.pop_front();
   const Instant now = runtime.now();

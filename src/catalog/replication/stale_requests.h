@@ -8,6 +8,9 @@
 
 namespace millrace::catalog {
 
+// A leader's refusal. Its text is the same in every release, and is all that tells it from others.
+Error stale_request();
+
 // Which version of the catalog a node had when.
 class VersionHistory {
  public:

@@ -31,8 +31,6 @@ Expr bind_one(const Environment& reader, uint32_t relation, const RowCondition& 
                              .date_order = date_order_in(condition.date_style),
                              .into_transaction = reader.context.into_transaction,
                              .has_used_now = reader.context.has_used_now}}};
-  // The view may have been replaced just as the policy was made.
-  if (view) check_takes(*view, condition);
   const Schema& columns = catalog::columns_of(*state, relation);
   return bind_row_filter(binder, parse_row_filter(sql_of(condition, columns)), "", columns, "a policy");
 }

@@ -10,4 +10,7 @@ namespace millrace::query {
 Task<std::vector<std::string>> views_that_read(Engine& engine, CatalogPtr state, uint32_t table,
                                                uint32_t column);
 
+// Throws if a view that lacks a column of this dimension would read another in its place.
+Task<> check_no_view_adopts(Engine& engine, CatalogPtr state, partition::TableDef widened);
+
 }  // namespace millrace::query

@@ -156,7 +156,9 @@ std::set<std::string> check_views(const Environment& environment, const partitio
   std::vector<std::string_view> rollups;
   for (const auto& [name, view] : state.views) {
     if (view->table != table.id && std::ranges::count(view->dimensions, table.id) == 0) continue;
-    checked.insert(catalog::fingerprint(*view));
+    // Both at first, since the upgrade may be finalized before the commit.
+    if (state.layout < 9) checked.insert(catalog::fingerprint(*view));
+    checked.insert(catalog::fingerprint(*view, table.id));
     if (const auto plan = window::try_parse_plan(view->plan);
         plan && view->source == 0 && loss.is_read_by(*view, *plan))
       (catalog::saved_windows_of(state, view->id) ? rollups : readers).push_back(name);

@@ -170,21 +170,10 @@ Task<std::string> set_row_security(SessionState& session, Binder& binder,
           co_await relation_to_change(session, environment, name_in(*alter.relation), alter.missing_ok)) {
     if (!is_of_table) id_of_kind(state, *key, alter.objtype);
     set.relation = owned_relation(environment, *key);
-    if (set.is_enabled.value_or(false)) {
-      if (const catalog::Views::Ptr view = state.views.find(set.relation)) check_takes_policies(*view);
-      warn_of_views(session, state, set.relation);
-    }
+    if (set.is_enabled.value_or(false)) warn_of_views(session, state, set.relation);
     co_await change_catalog(session, environment, {set});
   }
   co_return is_of_table ? "ALTER TABLE" : "ALTER MATERIALIZED VIEW";
-}
-
-void check_keeps_policies(const catalog::State& state, const catalog::ViewDef& replacement) {
-  const catalog::RowSecurity& security = catalog::row_security_of(state, replacement.id);
-  if (security.is_enabled) check_takes_policies(replacement);
-  // The catalog refuses one that has lost a column.
-  if (replacement.columns.size() < catalog::columns_of(state, replacement.id).size()) return;
-  for (const auto& [name, policy] : security.policies) check_takes(replacement, policy->condition);
 }
 
 }  // namespace millrace::query

@@ -15,7 +15,4 @@ bool sets_row_security(const PgQuery__AlterTableStmt& alter);
 Task<std::string> set_row_security(SessionState& session, Binder& binder,
                                    const PgQuery__AlterTableStmt& alter);
 
-// Throws unless a view that replaces another can have that one's policies.
-void check_keeps_policies(const catalog::State& state, const catalog::ViewDef& replacement);
-
 }  // namespace millrace::query

@@ -9,7 +9,6 @@
 #include "query/bind/view_advice.h"
 #include "query/parse/errors.h"
 #include "window/definition/plan.h"
-#include "window/export/published_keys.h"
 
 namespace millrace::query {
 namespace {
@@ -127,7 +126,6 @@ Task<std::string> create_publication(SessionState& session, Binder& binder,
   if (is_lake) refuse_until_finalized("a publication with connector = 'parquet'");
   const std::string key = published_key(binder.environment, create);
   const catalog::Views::Ptr view = is_lake ? nullptr : published_view(binder.environment, key);
-  if (view) window::published_keys(*view);
   const uint32_t relation = view ? view->id : table_of_lake(binder.environment, key)->id;
   co_await put_publication(session, binder.environment, {.name = create.pubname, .view = relation},
                            MILLRACE_LIST(create, options));
@@ -157,11 +155,6 @@ Task<std::string> drop_publications(SessionState& session, Binder& binder, const
   }
   co_await change_catalog(session, binder.environment, std::move(steps));
   co_return "DROP PUBLICATION";
-}
-
-void check_publications_of(const catalog::State& state, const catalog::ViewDef& replacement) {
-  const auto sends_it = [&](const auto& named) { return named.second->view == replacement.id; };
-  if (std::ranges::any_of(state.publications, sends_it)) window::published_keys(replacement);
 }
 
 }  // namespace millrace::query

@@ -11,7 +11,4 @@ Task<std::string> alter_publication(SessionState& session, Binder& binder,
                                     const PgQuery__AlterPublicationStmt& alter);
 Task<std::string> drop_publications(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop);
 
-// Throws if the view is published, and could no longer be as `replacement`.
-void check_publications_of(const catalog::State& state, const catalog::ViewDef& replacement);
-
 }  // namespace millrace::query

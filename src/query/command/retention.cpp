@@ -45,7 +45,8 @@ catalog::Step step_for(const Environment& environment, const catalog::ViewDef& v
   environment.require(Right::kOwn, view.id, view.name);
   window::ViewPlan plan = window::parse_plan(view.plan);
   plan.restate_within = option.value ? std::optional(restate_within_of(option)) : std::nullopt;
-  catalog::ReplaceView replace{.view = view, .keeps_results = true};
+  catalog::ReplaceView replace{
+      .view = view, .keeps_results = true, .source_fingerprint = catalog::fingerprint(view)};
   replace.view.plan = to_bytes(plan);
   return replace;
 }

@@ -9,6 +9,7 @@
 #include "format/parse.h"
 #include "format/readers/conventions.h"
 #include "query/bind/column_rules.h"
+#include "query/command/column_readers.h"
 #include "query/command/command.h"
 #include "query/command/dimension_table.h"
 #include "query/command/drop_column.h"
@@ -374,6 +375,8 @@ Task<std::vector<catalog::Step>> altered(SessionState& session, const Environmen
     }
   }
   check_defaults(table);
+  if (table.valid_from && table.schema.size() > before->schema.size())
+    co_await check_no_view_adopts(session.engine, drops.catalog(), table);
   catalog::AlterTable alter{table};
   alter.views_checked = co_await check_open_fields(session.engine, drops.catalog(), before,
                                                    std::make_shared<TableDef>(std::move(table)));

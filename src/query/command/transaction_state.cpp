@@ -1,10 +1,12 @@
 #include "query/command/transaction_state.h"
 
+#include "base/finalized.h"
 #include "catalog/access/login.h"
 #include "catalog/model/room.h"
 #include "catalog/model/schemas.h"
 #include "column/builder.h"
 #include "column/dropped.h"
+#include "query/bind/validity.h"
 #include "query/command/contention.h"
 #include "query/command/open_fields.h"
 #include "query/command/reference_table.h"
@@ -20,12 +22,56 @@ using catalog::is_draft_id;
 using catalog::kFirstDraftId;
 using catalog::ReplaceReferenceTable;
 
-// By this release's rules, also while the catalog's replicas must still go by those of the one before.
-Result<catalog::State> drafted(catalog::State state, catalog::Change change) {
-  state.next_id = catalog::next_draft_id(state);
+Result<catalog::State> applied(catalog::State state, catalog::Change change, uint32_t layout) {
   if (const Result<> placed = catalog::place_new_tables(state.nodes, 0, change); !placed)
     return std::unexpected(placed.error());
-  return catalog::changed(std::move(state), change, newest_layout());
+  return catalog::changed(std::move(state), change, layout);
+}
+
+// By this release's rules, also while the catalog's replicas must still go by those of the one before.
+Result<catalog::State> drafted(const catalog::State& before, catalog::Change change) {
+  catalog::State state = before;
+  state.next_id = catalog::next_draft_id(state);
+  Result<catalog::State> after = applied(std::move(state), std::move(change), newest_layout());
+  try {
+    if (after) check_validity(before, *after);
+  } catch (const Error& error) {
+    return std::unexpected(error);
+  }
+  return after;
+}
+
+// Until the upgrade is finalized, the replicas go by rules under which a few transactions end otherwise.
+void refuse_if_logged_otherwise(const catalog::State& state, const catalog::Together& change) {
+  const Result<catalog::State> meant = applied(state, change, newest_layout());
+  if (!meant) return;
+  const Result<catalog::State> logged = applied(state, change, state.layout);
+  if (!logged && logged.error().is(sqlstate::kChangedMeanwhile))
+    throw not_finalized("replacing a view and changing its options in one transaction");
+  const auto has_same_authors = [](const auto& a, const auto& b) {
+    return a.second->authors == b.second->authors;
+  };
+  if (logged && (!std::ranges::equal(meant->plain_views, logged->plain_views, has_same_authors) ||
+                 !std::ranges::equal(meant->views, logged->views, has_same_authors))) {
+    throw not_finalized(
+        "OWNER TO for a view that a user has replaced or left, or DROP USER beside other changes of that "
+        "user,");
+  }
+}
+
+// Whether it could make something invalid, or drop more, if another transaction came first.
+bool needs_check_at_commit(const catalog::Step& step) {
+  return std::visit(Overloaded{
+                        [](const catalog::CreateTable& create) { return create.table.rollup.has_value(); },
+                        [](const catalog::CreateView& create) { return create.view.source != 0; },
+                        [](const catalog::ReplaceView&) { return true; },
+                        [](const catalog::PutPublication& put) { return put.publication.id == 0; },
+                        [](const catalog::AlterTable& alter) { return alter.views_checked.has_value(); },
+                        [](const catalog::DropTable& drop) { return drop.cascade; },
+                        [](const catalog::DropView& drop) { return drop.cascade; },
+                        [](const auto&) { return false; },
+                    },
+                    step);
 }
 
 // Running the transaction again would not help.
@@ -77,6 +123,31 @@ uint32_t subject_of(const catalog::Step& step) {
                         [](const auto&) { return uint32_t{0}; },
                     },
                     step);
+}
+
+// Such a step follows the view that it is for.
+bool is_expectation(const catalog::Step& step) {
+  return std::holds_alternative<catalog::ExpectOpenFields>(step) ||
+         std::holds_alternative<catalog::ExpectColumns>(step);
+}
+
+// Whether `later` would mean something else if it were made before `earlier`, though both might succeed. The
+// other steps that a write saves name what they need by id.
+bool must_follow(const catalog::Step& later, const catalog::Step& earlier) {
+  const auto* grant = std::get_if<catalog::Grant>(&later);
+  const auto* schema = std::get_if<catalog::CreateSchema>(&later);
+  if (grant == nullptr && schema == nullptr) return false;
+  const std::string& user = grant != nullptr ? grant->user : schema->owner;
+  return std::visit(Overloaded{
+                        [&](const catalog::DropUser& drop) { return drop.name == user; },
+                        [&](const catalog::Grant& other) {
+                          return grant != nullptr && other.user == user && other.revoke != grant->revoke &&
+                                 (other.rights & grant->rights) != 0 &&
+                                 std::ranges::count(other.relations, grant->relations.front()) > 0;
+                        },
+                        [](const auto&) { return false; },
+                    },
+                    earlier);
 }
 
 const catalog::ReferenceTable* replacement_in(const catalog::Step& step) {
@@ -203,7 +274,8 @@ Task<> TransactionState::move_added_rows_to(const catalog::State& state) {
 catalog::Together TransactionState::change(const catalog::State& state) const {
   catalog::Together together{.authority = authority_,
                              .sizes = catalog::unrecorded_sizes(state),
-                             .memory_bytes = engine_->runtime().memory().limit_bytes()};
+                             .memory_bytes = engine_->runtime().memory().limit_bytes(),
+                             .may_drop = may_drop_};
   for (const auto& edit : edits_) together.steps.push_back(edit->step);
   return together;
 }
@@ -256,15 +328,24 @@ Task<> TransactionState::propose() {
   catalog::Service& service = engine_->catalog;
   for (Contention contention(engine_->runtime());; co_await contention.pause()) {
     co_await catalog();
-    const Result<> saved = co_await service.change_for_request(change(*base_), asked_at_);
+    catalog::Together together = change(*base_);
+    const bool replicas_check = base_->layout >= 9;
+    if (!replicas_check) refuse_if_logged_otherwise(*base_, together);
+    const bool goes_alone = !replicas_check && std::ranges::any_of(together.steps, needs_check_at_commit);
+    Task<Result<>> saving =
+        goes_alone ? service.change_unless_overtaken(std::move(together), base_->version, asked_at_)
+                   : service.change_for_request(std::move(together), asked_at_);
+    const Result<> saved = co_await saving;
     if (saved) break;
-    if (saved.error().is(sqlstate::kUnavailable) || service.state() == base_) throw Error(saved.error());
+    const bool is_overtaken = goes_alone && saved.error().is(sqlstate::kChangedMeanwhile);
+    if (saved.error().is(sqlstate::kUnavailable) || (service.state() == base_ && !is_overtaken))
+      throw Error(saved.error());
     if (contention.is_over()) throw conflict(saved.error());
   }
   co_await announce_views();
 }
 
-Task<std::vector<catalog::Dropped>> TransactionState::cascaded() const {
+Task<std::vector<catalog::Dropped>> TransactionState::cascaded() {
   std::set<uint32_t> named;
   bool cascades = false;
   const auto note = [&](const auto* drop) {
@@ -288,13 +369,16 @@ Task<std::vector<catalog::Dropped>> TransactionState::cascaded() const {
   if (!cascades) co_return {};
   // Others may have added dependents since the statement ran.
   std::ignore = co_await engine_->catalog.sync();
+  may_drop_ = named;
   TransactionState latest = *this;
+  latest.may_drop_.reset();
   try {
     co_await latest.catalog();
   } catch (const Error&) {
     co_return {};  // Saving it fails alike.
   }
   std::vector<catalog::Dropped> dropped = catalog::dropped_between(*latest.base_, *latest.result_);
+  for (const catalog::Dropped& each : dropped) may_drop_->insert(each.id);
   std::erase_if(dropped, [&](const catalog::Dropped& each) { return named.contains(each.id); });
   co_return dropped;
 }
@@ -326,20 +410,25 @@ Task<partition::TablePtr> TransactionState::save_definition(partition::TablePtr 
                                 : save_alteration(std::move(table), audit);
 }
 
-Task<> TransactionState::save_part(TransactionState part, const std::string& table) const {
+// The whole draft fits base_, so a failure here is none of another transaction's doing.
+catalog::State TransactionState::drafted_part(const catalog::State& state, TransactionState part,
+                                              const std::string& table) const {
+  part.authority_ = authority_;
+  Result<catalog::State> result = drafted(state, part.change(state));
+  if (result) return std::move(*result);
+  if (is_no_conflict(result.error())) throw Error(result.error());
+  throw not_separable(table, result.error());
+}
+
+Task<> TransactionState::save_part(TransactionState part) const {
   part.authority_ = authority_;
   part.asked_at_ = asked_at_;
-  const CatalogPtr committed = engine_->catalog.state();
-  if (const auto alone = drafted(*committed, part.change(*committed)); !alone) {
-    if (alone.error().is(sqlstate::kChangedMeanwhile) || is_no_conflict(alone.error()))
-      throw conflict(alone.error());
-    throw not_separable(table, alone.error());
-  }
   co_await std::move(part).save();
 }
 
 Task<partition::TablePtr> TransactionState::save_alteration(partition::TablePtr table, SessionAudit& audit) {
-  const CatalogPtr committed = engine_->catalog.state();
+  co_await catalog();
+  const CatalogPtr committed = base_;
   const partition::TablePtr before = catalog::find(committed->tables, table->id);
   if (!before) throw dropped_meanwhile(table->name);
   if (count_dropped(table->schema) > count_dropped(before->schema)) {
@@ -387,13 +476,9 @@ Task<partition::TablePtr> TransactionState::save_alteration(partition::TablePtr 
     return rest;
   };
   // A rest that no longer fits would pass for a conflict, in every run of the transaction.
-  first.authority_ = authority_;
-  if (const auto altered = drafted(*committed, first.change(*committed));
-      altered && drafted(*committed, change(*committed)) &&
-      !drafted(*altered, rest_after(*catalog::find(altered->tables, table->id)).change(*altered))) {
-    throw not_separable(table->name, Error(sqlstate::kUnsupported, "a view of it is altered too"));
-  }
-  co_await audit.commit_part(statements, shortens, save_part(std::move(first), table->name));
+  const catalog::State altered = drafted_part(*committed, first, table->name);
+  drafted_part(altered, rest_after(*catalog::find(altered.tables, table->id)), table->name);
+  co_await audit.commit_part(statements, shortens, save_part(std::move(first)));
 
   const partition::TablePtr saved = catalog::find(engine_->catalog.state()->tables, table->id);
   if (!saved) throw dropped_meanwhile(table->name);
@@ -431,28 +516,29 @@ Task<partition::TablePtr> TransactionState::save_new_table(partition::TablePtr t
       is_draft_id(table->colocate_with) ? catalog::find(seen->tables, table->colocate_with) : table;
   const std::set<uint32_t> needed{root->id, table->id, schema_of(*seen, root->name)->id,
                                   schema_of(*seen, table->name)->id};
-  for (const auto& edit : edits_) {
+  for (bool goes_first = false; const auto& edit : edits_) {
     if (const auto* alter = std::get_if<catalog::AlterSchema>(&edit->step); alter && alter->name)
       throw not_separable(table->name, Error(sqlstate::kUnsupported, "a schema is renamed"));
-    if (needed.contains(edit->created) || new_ids.contains(subject_of(edit->step))) {
-      move_to(first, *edit);
-    } else {
+    if (!is_expectation(edit->step))
+      goes_first = needed.contains(edit->created) || new_ids.contains(subject_of(edit->step));
+    if (!goes_first) {
       others.push_back(edit);
+      continue;
     }
+    if (std::ranges::any_of(others, [&](const auto& other) { return must_follow(edit->step, other->step); }))
+      throw not_separable(table->name, Error(sqlstate::kUnsupported, "its owner is changed too"));
+    move_to(first, *edit);
   }
+  drafted_part(*base_, first.draft, table->name);
   // The others must still fit afterwards, but may have made and dropped something of the same name.
   Part reordered = first;
   for (const auto& edit : others) move_to(reordered, *edit);
   for (const auto& edit : others) new_ids.erase(edit->created);
-  reordered.draft.authority_ = authority_;
-  const CatalogPtr base = base_ ? base_ : engine_->catalog.state();
-  if (const auto all = drafted(*base, reordered.draft.change(*base));
-      !all && all.error().is(sqlstate::kDuplicateTable))
-    throw not_separable(table->name, all.error());
+  drafted_part(*base_, reordered.draft, table->name);
   std::set<uint64_t> statements;
   for (const auto& edit : first.draft.edits_)
     statements.insert(edit->statements.begin(), edit->statements.end());
-  co_await audit.commit_part(std::move(statements), false, save_part(first.draft, table->name));
+  co_await audit.commit_part(std::move(statements), false, save_part(first.draft));
 
   const CatalogPtr committed = engine_->catalog.state();
   const partition::TablePtr saved = catalog::find(committed->tables, table->name);

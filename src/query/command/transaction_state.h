@@ -33,8 +33,8 @@ class TransactionState {
   // Unlike other changes to a reference table, this does not conflict with those of other transactions.
   Task<> add_rows(CatalogPtr seen, uint32_t reference_table, Batch rows, catalog::Author actor);
 
-  // What saving it now would drop, beyond what its steps name.
-  Task<std::vector<catalog::Dropped>> cascaded() const;
+  // What saving it now would drop, beyond what its steps name. From then on it fails rather than drop more.
+  Task<std::vector<catalog::Dropped>> cascaded();
   // Makes the changes in the catalog, as one. After kUnavailable they may or may not have been made. It runs
   // to its end even if the caller stops waiting.
   Task<> save() &&;
@@ -67,13 +67,16 @@ class TransactionState {
   Task<> announce_views() const;
   Task<partition::TablePtr> save_alteration(partition::TablePtr table, SessionAudit& audit);
   Task<partition::TablePtr> save_new_table(partition::TablePtr table, SessionAudit& audit);
-  // Saves `part` of this draft.
-  Task<> save_part(TransactionState part, const std::string& table) const;
+  // `state` after a part of this draft. Throws 0A000 if that needs the rest, or gets in its way.
+  catalog::State drafted_part(const catalog::State& state, TransactionState part,
+                              const std::string& table) const;
+  Task<> save_part(TransactionState part) const;
 
   Engine* engine_;
   Instant asked_at_ = Instant::max();
   Edits edits_;
   catalog::Authority authority_;
+  std::optional<std::set<uint32_t>> may_drop_;  // As in catalog::Together.
   // The state that the edits were last applied to, and their result. Null if that must be done again.
   CatalogPtr base_;
   CatalogPtr result_;

@@ -4,6 +4,7 @@
 #include "catalog/model/rollups.h"
 #include "catalog/model/schemas.h"
 #include "catalog/model/stacked_views.h"
+#include "catalog/model/user_changes.h"
 #include "expr/rewrite.h"
 #include "partition/clock/client.h"
 #include "query/bind/stacked_windows.h"
@@ -12,8 +13,6 @@
 #include "query/command/cut_window.h"
 #include "query/command/drop_column.h"
 #include "query/command/open_fields.h"
-#include "query/command/policies.h"
-#include "query/command/publications.h"
 #include "query/command/retention.h"
 #include "query/parse/errors.h"
 #include "window/definition/demands.h"
@@ -90,13 +89,6 @@ uint32_t id_to_replace(const Environment& environment, const auto& views, const 
   return old->id;
 }
 
-// Whoever replaces a view answers for what its new query reads.
-std::vector<catalog::Author> authors_of_replacement(const Environment& environment) {
-  const auto user = catalog::find(environment.catalog->users, environment.user);
-  if (!user || user->has(Right::kAdmin, kEveryRelation)) return {};
-  return {{user->name, user->incarnation}};
-}
-
 // Whichever release stored it, for a table that has come to have so many columns.
 Bytes widened_plan(const catalog::ViewDef& view, uint32_t table_columns) {
   window::ViewPlan plan = window::parse_plan(view.plan);
@@ -130,7 +122,8 @@ std::optional<catalog::ReplaceView> with_new_options(const catalog::ViewDef& old
     return std::nullopt;
   plan.revise_every = wanted.revise_every;
   plan.restate_within = wanted.restate_within;
-  catalog::ReplaceView replace{.view = old, .keeps_results = true};
+  catalog::ReplaceView replace{
+      .view = old, .keeps_results = true, .source_fingerprint = catalog::fingerprint(old)};
   replace.view.plan = to_bytes(plan);
   replace.view.sql = repeated.sql;
   replace.view.zone = repeated.zone;
@@ -215,10 +208,8 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   if (view.id == 0) {
     steps = with_owner(environment, catalog::CreateView{.view = view, .source_fingerprint = bound_to}, 0);
   } else if (!repeats_fixed_view(*environment.catalog, view)) {
-    view.authors = authors_of_replacement(environment);
+    view.authors = catalog::authors_for(*environment.catalog, environment.user);
     window::note_replaced(view, *environment.catalog->views.at(view.name));
-    check_publications_of(*environment.catalog, view);
-    check_keeps_policies(*environment.catalog, view);
     steps.emplace_back(catalog::ReplaceView{.view = view, .source_fingerprint = bound_to});
   } else {
     const catalog::ViewDef& old = *environment.catalog->views.at(view.name);
@@ -256,7 +247,7 @@ Command create_plain_view_command(Binder& binder, const Statement& statement) {
   if (statement.tree().view_stmt->replace)
     view.id = id_to_replace(environment, environment.catalog->plain_views, view.name, "view");
   if (view.id != 0) {
-    view.authors = authors_of_replacement(environment);
+    view.authors = catalog::authors_for(*environment.catalog, environment.user);
     check_views_above(environment, view);
   }
   std::vector<catalog::Step> steps{catalog::PutPlainView{view}};

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/model/room.h"
+#include "window/definition/bindings.h"
 
 namespace millrace::window {
 
@@ -23,19 +24,51 @@ std::set<ViewId> too_large_for(const catalog::State& state, uint64_t memory_byte
 
 void CompiledViews::follow_catalog() {
   if (state_ && state_->version == catalog_.state()->version) return;
-  const catalog::Views before = state_ ? state_->views : catalog::Views();
-  state_ = catalog_.state();
-  state_->views.for_each_change_since(before, [&](const catalog::Views::Ptr& old,
-                                                  const catalog::Views::Ptr& def) {
-    if (old && def && old->plan_id() == def->plan_id() && old->name == def->name && old->plan == def->plan)
-      return;
-    if (old) slots_.erase(ViewId{old->plan_id()});
-    if (def) slots_[ViewId{def->plan_id()}] = {def};
-  });
+  const std::shared_ptr<const catalog::State> before = std::exchange(state_, catalog_.state());
+  state_->views.for_each_change_since(before ? before->views : catalog::Views(),
+                                      [&](const catalog::Views::Ptr& old, const catalog::Views::Ptr& def) {
+                                        if (old && def && old->plan_id() == def->plan_id() &&
+                                            old->name == def->name && old->plan == def->plan)
+                                          return;
+                                        if (old) slots_.erase(ViewId{old->plan_id()});
+                                        if (def) slots_[ViewId{def->plan_id()}] = {def};
+                                      });
+  if (before) check_again(*before);
   for (const ViewId id : std::exchange(too_large_, too_large_for(*state_, memory_.limit_bytes()))) {
     if (!too_large_.contains(id) && slots_.contains(id)) slots_.at(id).view.reset();
   }
   std::erase_if(left_out_, [&](ViewId id) { return !slots_.contains(id) || !slots_.at(id).view; });
+}
+
+void CompiledViews::check_again(const catalog::State& before) {
+  for (const catalog::Views::Ptr& def : views_bound_anew(before, *state_)) {
+    Slot& slot = slots_.at(ViewId{def->plan_id()});
+    if (!slot.is_checked) continue;
+    const bool had_fault = slot.fault.has_value();
+    check(slot);
+    if (had_fault == slot.fault.has_value()) continue;
+    slot.view.reset();
+    faults_changed_in_[ViewId{def->plan_id()}] = state_->version;
+  }
+}
+
+void CompiledViews::check(Slot& slot) const {
+  slot.is_checked = true;
+  slot.fault.reset();
+  try {
+    check_bindings(*state_, *slot.def);
+  } catch (const Error& error) {
+    slot.fault = error;
+  }
+}
+
+const std::optional<Error>& CompiledViews::fault_of(ViewId id) {
+  static const std::optional<Error> kNone;
+  // Even reading a plan that is too large may take too much memory.
+  if (!exists(id) || too_large_.contains(id)) return kNone;
+  Slot& slot = slots_.at(id);
+  if (!slot.is_checked) check(slot);
+  return slot.fault;
 }
 
 std::set<ViewId> CompiledViews::take_changes(partition::TableId table, Known& known) {
@@ -50,7 +83,11 @@ std::set<ViewId> CompiledViews::take_changes(partition::TableId table, Known& kn
     if (!too_large_.contains(id) && slots_.contains(id) && slots_.at(id).def->table == table)
       changed.insert(id);
   }
-  known = {state_->views, too_large_};
+  for (const auto& [id, version] : faults_changed_in_) {
+    if (version > known.version && slots_.contains(id) && slots_.at(id).def->table == table)
+      changed.insert(id);
+  }
+  known = {state_->views, too_large_, state_->version};
   return changed;
 }
 
@@ -100,7 +137,7 @@ SharedView CompiledViews::compiled(const std::shared_ptr<const catalog::ViewDef>
   return known ? known : compile_now(def);
 }
 
-SharedView CompiledViews::compile_now(const std::shared_ptr<const catalog::ViewDef>& def) const {
+SharedView CompiledViews::compile_now(const std::shared_ptr<const catalog::ViewDef>& def) {
   const partition::TablePtr table = catalog::find(state_->tables, def->table);
   if (!table) throw Error(sqlstate::kUndefinedTable, "the table of view \"{}\" has been dropped", def->name);
   if (too_large_.contains(ViewId{def->plan_id()})) {
@@ -110,6 +147,7 @@ SharedView CompiledViews::compile_now(const std::shared_ptr<const catalog::ViewD
         "constants, drop some, or give the nodes more memory",
         def->name);
   }
+  if (const std::optional<Error>& fault = fault_of(ViewId{def->plan_id()})) throw Error(*fault);
   return compile(def, *table);
 }
 

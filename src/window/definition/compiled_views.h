@@ -15,6 +15,7 @@ class CompiledViews {
   struct Known {
     catalog::Views views;
     std::set<ViewId> too_large;
+    uint64_t version = 0;
   };
 
   CompiledViews(catalog::Service& catalog, const MemoryBudget& memory) : catalog_(catalog), memory_(memory) {}
@@ -23,6 +24,9 @@ class CompiledViews {
   bool exists(ViewId id);
   // Null if it does not exist, or cannot run on this node.
   SharedView find(ViewId id);
+  // Why it can run on no node, if it does not fit what it reads or saves. Only earlier releases made such
+  // views.
+  const std::optional<Error>& fault_of(ViewId id);
   // Those of a view that exists, but cannot run on this node. It may on others.
   std::optional<Windows> windows_if_left_out(ViewId id);
   // Those of any table that find() has found to be such.
@@ -41,10 +45,14 @@ class CompiledViews {
   struct Slot {
     std::shared_ptr<const catalog::ViewDef> def;
     std::optional<SharedView> view;
+    bool is_checked = false;
+    std::optional<Error> fault;
   };
 
   void follow_catalog();
-  SharedView compile_now(const std::shared_ptr<const catalog::ViewDef>& def) const;
+  void check_again(const catalog::State& before);
+  void check(Slot& slot) const;
+  SharedView compile_now(const std::shared_ptr<const catalog::ViewDef>& def);
 
   catalog::Service& catalog_;
   const MemoryBudget& memory_;
@@ -52,6 +60,7 @@ class CompiledViews {
   std::map<ViewId, Slot> slots_;
   std::set<ViewId> too_large_;
   std::set<ViewId> left_out_;
+  std::map<ViewId, uint64_t> faults_changed_in_;  // The catalog's version, for views that gained or lost one.
 };
 
 }  // namespace millrace::window

@@ -50,6 +50,15 @@ std::optional<uint32_t> output_of_key(const ViewPlan& plan, uint32_t key) {
   return found == plan.outputs.end() ? std::nullopt : std::optional<uint32_t>(found - plan.outputs.begin());
 }
 
+std::vector<Type> saved_types(const ViewPlan& plan) {
+  std::vector<Type> types{expr::kBoolean};
+  for (uint32_t key = 0; key < plan.keys.size(); ++key) {
+    if (!output_of_key(plan, key)) types.push_back(plan.keys[key].type);
+  }
+  for (const Expr& output : plan.outputs) types.push_back(output.type);
+  return types;
+}
+
 GroupTerms terms_on_groups(const ViewPlan& plan, std::span<const Expr> terms) {
   GroupTerms found;
   for (const Expr& term : terms) {

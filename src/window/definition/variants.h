@@ -11,6 +11,9 @@ using GroupTerms = std::vector<expr::Expr>;
 // The output that is just that key, if any is.
 std::optional<uint32_t> output_of_key(const ViewPlan& plan, uint32_t key);
 
+// The types of a saved row's columns. See SavedLayout.
+std::vector<Type> saved_types(const ViewPlan& plan);
+
 // Those of `terms`, which are over the view's columns, that can be tested on a record's keys.
 GroupTerms terms_on_groups(const ViewPlan& plan, std::span<const expr::Expr> terms);
 // They pass each of the groups in `keys`, and perhaps other combinations of their values.

@@ -32,21 +32,6 @@ bool has_one_spelling(const Expr& value) {
          std::ranges::all_of(value.args, has_one_spelling);
 }
 
-// A pane set's groups outlast its windows, so their keys have spellings from records of any window.
-ViewPlan with_spellings(ViewPlan plan) {
-  const uint32_t rank = plan.rank_column();
-  for (const Expr& key : plan.keys) {
-    if (!has_one_spelling(key) && std::ranges::count(plan.states, spelling_of(key)) == 0)
-      plan.states.push_back(spelling_of(key));
-  }
-  if (!plan.top || rank == plan.rank_column()) return plan;
-  for_each_result(plan, [&](Expr& value) {
-    value = expr::remap_columns(value,
-                                [&](uint32_t index) { return index == rank ? plan.rank_column() : index; });
-  });
-  return plan;
-}
-
 bool can_fail(const ViewPlan& plan) {
   bool can_fail = false;
   for_each_input(plan, [&](const Expr& input) { can_fail |= expr::can_fail(input); });
@@ -177,6 +162,20 @@ Duration View::restate_within() const {
 
 Duration View::revise_every() const {
   return plan.revise_every.value_or(std::clamp<Duration>(plan.window.slide, 1s, 10s));
+}
+
+ViewPlan with_spellings(ViewPlan plan) {
+  const uint32_t rank = plan.rank_column();
+  for (const Expr& key : plan.keys) {
+    if (!has_one_spelling(key) && std::ranges::count(plan.states, spelling_of(key)) == 0)
+      plan.states.push_back(spelling_of(key));
+  }
+  if (!plan.top || rank == plan.rank_column()) return plan;
+  for_each_result(plan, [&](Expr& value) {
+    value = expr::remap_columns(value,
+                                [&](uint32_t index) { return index == rank ? plan.rank_column() : index; });
+  });
+  return plan;
 }
 
 SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition::TableDef& table) {

@@ -67,6 +67,10 @@ struct View {
 
 using SharedView = std::shared_ptr<const View>;
 
+// A pane set's groups outlast its windows, so their keys have spellings from records of any window. This adds
+// the states that give each window its own.
+ViewPlan with_spellings(ViewPlan plan);
+
 // Throws if any part of the view cannot run, whatever the records.
 SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition::TableDef& table);
 

@@ -55,10 +55,7 @@ WindowWriter::WindowWriter(const Context& context, feed::Client& feeds, SharedVi
       layout_(view_->plan),
       request_(feeds.begin(context.router.table(saved_in), "", {.fencing_token = restated})),
       next_number_(INT64_MIN + static_cast<int64_t>(context.runtime.random() >> 2)),
-      charge_(context) {
-  if (request_.table()->schema.size() < SavedColumn::kFirstOfRow + layout_.types().size())
-    throw Error(sqlstate::kUnsupported, "its table has not been converted");
-}
+      charge_(context) {}
 
 // One on a roll-up is computed from that one's saved windows, and so follows them.
 void WindowWriter::spare_frozen_windows() {

@@ -91,6 +91,18 @@ std::optional<partition::ClockReading> sufficient_reading(const Context& context
   return clock->reading();
 }
 
+// Partitions supply a dimension only while a view joins it. Without it they would pass for unavailable.
+void check_still_joined(const Context& context, const catalog::ViewDef& view) {
+  if (view.dimensions.empty()) return;
+  const std::shared_ptr<const catalog::State> state = context.catalog.state();
+  if (std::ranges::includes(state->views.dimensions_of(view.table),
+                            std::set(view.dimensions.begin(), view.dimensions.end())))
+    return;
+  if (state->views.find(view.id))
+    throw Error(sqlstate::kChangedMeanwhile, "view \"{}\" was replaced while it was read", view.name);
+  throw Error(sqlstate::kUndefinedTable, "view \"{}\" has been dropped", view.name);
+}
+
 }  // namespace
 
 Task<partition::ClockReading> latest_clock_reading(const Context& context, partition::TableId table) {
@@ -726,9 +738,11 @@ Task<std::optional<WindowResult>> WindowReader::next() {
 
 Task<> WindowReader::find_next(Future<Outcome> outcome) {
   try {
+    check_still_joined(context_, *view_->def);
     std::optional<WindowResult> result = co_await next_rows();
     while (result && !result->error && result->rows.rows == 0) result = co_await next_rows();
     if (result && result->error) throw Error(*result->error);
+    if (is_incomplete()) check_still_joined(context_, *view_->def);
     outcome.set(std::move(result));
   } catch (const Error& error) {
     outcome.set(std::unexpected(error));
@@ -741,6 +755,7 @@ Task<> WindowReader::watch_partitions(Future<Outcome> outcome) const {
   try {
     while (true) {
       co_await sleep(context_.runtime, kWatchInterval);
+      check_still_joined(context_, *view_->def);
       const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());
       if (clock->in_touch() && clock->reading().unavailable.empty()) continue;
       const partition::TablePtr table = context_.router.table(view_->table());

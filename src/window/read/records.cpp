@@ -4,6 +4,7 @@
 #include "column/builder.h"
 #include "column/flags.h"
 #include "expr/group_table.h"
+#include "window/definition/bindings.h"
 #include "window/definition/erasures.h"
 
 namespace millrace::window {
@@ -29,16 +30,12 @@ bool SavedWindow::forget_erased_values(const partition::ClockState& marks, Durat
   return former.message() != head.error->message();
 }
 
-SavedLayout::SavedLayout(const ViewPlan& plan) : types_{expr::kBoolean}, keys_(plan.keys.size()) {
-  for (uint32_t key = 0; key < keys_.size(); ++key) {
-    if (output_of_key(plan, key)) continue;
-    keys_[key] = types_.size();
-    types_.push_back(plan.keys[key].type);
-  }
-  first_output_ = types_.size();
-  for (const expr::Expr& output : plan.outputs) types_.push_back(output.type);
-  for (uint32_t key = 0; key < keys_.size(); ++key) {
-    if (const std::optional<uint32_t> output = output_of_key(plan, key)) keys_[key] = first_output_ + *output;
+SavedLayout::SavedLayout(const ViewPlan& plan)
+    : types_(saved_types(plan)), first_output_(types_.size() - plan.outputs.size()) {
+  uint32_t next_hidden = kIsRemoved + 1;
+  for (uint32_t key = 0; key < plan.keys.size(); ++key) {
+    const std::optional<uint32_t> output = output_of_key(plan, key);
+    keys_.push_back(output ? first_output_ + *output : next_hidden++);
   }
 }
 
@@ -110,14 +107,6 @@ Batch SavedLayout::patched(const Batch& rows, const Batch& patch, size_t begin, 
   return all.take(order_of(keys_of(all)));
 }
 
-Schema saved_row_columns(const partition::TableDef& source, const catalog::ViewDef& view) {
-  const SharedView shown = showing_states(compile(std::make_shared<catalog::ViewDef>(view), source), source);
-  const SavedLayout layout(shown->plan);
-  Schema columns;
-  for (const Type type : layout.types()) columns.push_back({fmt::format("value_{}", columns.size()), type});
-  return columns;
-}
-
 // All heads are in one partition, so that one call lists a stretch of windows. Pages are spread over all.
 partition::TableDef define_saved_windows(const partition::TableDef& source, const catalog::ViewDef& view,
                                          partition::Rollup rollup, size_t turn) {
@@ -132,7 +121,7 @@ partition::TableDef define_saved_windows(const partition::TableDef& source, cons
                             .event_time = SavedColumn::kWindowEnd,
                             .options = {.max_ahead = 100 * WindowSpec::kSizeMax},
                             .rollup = rollup};
-  std::ranges::move(saved_row_columns(source, view), std::back_inserter(table.schema));
+  std::ranges::move(saved_row_columns(view), std::back_inserter(table.schema));
   const size_t count = source.partitions.size();
   for (size_t i = 0; i < std::clamp<size_t>(count / 16, 1, kPartitionsMax); ++i)
     table.partitions.push_back(source.partitions[(turn + i) % count]);

@@ -97,8 +97,6 @@ class SavedLayout {
   uint32_t first_output_ = 0;
 };
 
-// The columns from kFirstOfRow on. Throws if the view cannot run.
-Schema saved_row_columns(const partition::TableDef& source, const catalog::ViewDef& view);
 // The table for a view of `source`. It lives on that one's nodes, and `turn` chooses among them.
 partition::TableDef define_saved_windows(const partition::TableDef& source, const catalog::ViewDef& view,
                                          partition::Rollup rollup, size_t turn);

@@ -60,7 +60,13 @@ PaneSet::PaneSet(PaneSetDef def_in)
     cell_bytes += sample.memory_bytes() / kCells;
   }
   def.for_each_input([this](const expr::Expr& input) {
-    add_dimensions(input, dimensions);
+    expr::for_each_node(input, [this](const expr::Expr& node) {
+      if (!is_of_dimension(node)) return;
+      const auto [join, column, type] = Attribute::of(node);
+      dimensions.insert(join.dimension);
+      if (const std::tuple read(join.dimension, column, type); !has(joined_columns, read))
+        joined_columns.push_back(read);
+    });
     reach = std::max(reach, reach_of(input));
   });
   joined = dimensions;

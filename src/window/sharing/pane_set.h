@@ -62,8 +62,9 @@ struct PaneSet {
   Bytes encoded;
   PaneSetId id;
   std::vector<Windows> windows;
-  std::set<partition::TableId> dimensions;  // Those that it joins.
-  Duration reach{};                         // As in catalog::ViewDef.
+  std::set<partition::TableId> dimensions;                                     // Those that it joins.
+  std::vector<std::tuple<partition::TableId, uint32_t, Type>> joined_columns;  // Of those, as it reads them.
+  Duration reach{};                                                            // As in catalog::ViewDef.
   // Its dimensions, and its own table if it has a reach. Mergers pull the sets that agree in these together.
   std::set<partition::TableId> joined;
   ViewId joined_for{};                   // See with_joins_for(). Zero if it names none.

@@ -2,6 +2,7 @@
 
 #include "partition/host/disk_watch.h"
 #include "partition/table/small_dimension.h"
+#include "window/definition/bindings.h"
 #include "window/definition/end_set.h"
 #include "window/definition/milestone.h"
 #include "window/source/deltas.h"
@@ -29,6 +30,20 @@ Result<KnownSet> compiled(const Bytes& def) {
   } catch (const Error& error) {
     return std::unexpected(error);
   }
+}
+
+// A shard's layout, or a merger of an earlier release, may still have the set of an invalid view. A column
+// that this node has yet to hear of is NULL.
+Result<KnownSet> if_it_fits(Result<KnownSet> known, const catalog::State& state) {
+  if (!known) return known;
+  for (const auto& [dimension, column, type] : known->set->joined_columns) {
+    const partition::TablePtr table = catalog::find(state.tables, dimension);
+    if (!table || column >= table->schema.size() || is_stored_alike(table->schema[column].type, type))
+      continue;
+    return fail(sqlstate::kInvalidView, "a view reads a column of type {} that \"{}\" does not have",
+                type.name(), table->name);
+  }
+  return known;
 }
 
 JoinedState joined_by(const SurveyRecords& request, std::span<const partition::Snapshot> views,
@@ -99,7 +114,8 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find, std
   if (!sets) co_return {.unknown = std::move(sets.error())};
   std::vector<KnownSet> runnable;
   for (size_t i = 0; PanesWanted& wanted : std::exchange(request.sets, {})) {
-    const Result<KnownSet>& known = (*sets)[i++];
+    Result<KnownSet>& known = (*sets)[i++];
+    known = if_it_fits(std::move(known), *context_.catalog.state());
     if (!known) continue;
     // Or this node might yet stop tracing the dimension's changes, as for a view that was dropped earlier.
     if (const uint32_t view = std::to_underlying(known->set->joined_for);

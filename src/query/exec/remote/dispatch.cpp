@@ -144,6 +144,14 @@ class Dispatch {
     }
   }
 
+  // A leader waits for a colocated dimension that it lacks. Throws if that is because it has been dropped.
+  void check_dimensions_exist() const {
+    for (const Op& op : from_bytes<Fragment>(fragment_).ops) {
+      if (const auto* lookup = std::get_if<Lookup>(&op); lookup && !lookup->held)
+        run_.engine.router().table(lookup->dimension);
+    }
+  }
+
   Task<> place_again(Partitions partitions, Patience patience) {
     std::erase_if(partitions,
                   [this](PartitionId partition) { return unread_[partition] == kBeginningOfTime; });
@@ -154,6 +162,7 @@ class Dispatch {
 
   void give_up(const Partitions& partitions) {
     missing_.insert(partitions.begin(), partitions.end());
+    if (!missing_.empty()) check_dimensions_exist();
     if (missing_.empty() || run_.allow_incomplete) return;
     const Error error = unreachable();
     throw Error(error.code(), "{}{}", error.message(), disk_trouble_);
