@@ -7,6 +7,7 @@
 
 #include "backup/node/status.h"
 #include "backup/store/system_stores.h"
+#include "base/bugs.h"
 #include "base/finalized.h"
 #include "catalog/replication/rejoin.h"
 #include "cli/allocator.h"
@@ -113,6 +114,7 @@ size_t threads_for(const Options& options) {
 
 [[noreturn]] void run_node(const Options& options) {
   check(options);
+  set_survives_bugs(true);
   std::optional<Authority> authority;
   std::optional<Authority> old_authority;
   std::optional<Vault> vault;

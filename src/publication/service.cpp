@@ -1,5 +1,6 @@
 #include "publication/service.h"
 
+#include "base/bugs.h"
 #include "erasure/lakes.h"
 #include "erasure/protocol.h"
 #include "partition/table/placement.h"
@@ -37,7 +38,7 @@ Service::Service(Surroundings surroundings, consensus::Host& groups, query::Serv
   rpc.runtime().metrics()["publication_errors_total"] = 0;
   rpc.runtime().metrics()["publication_files_total"] = 0;
   rpc.runtime().metrics()["publication_rows_total"] = 0;
-  tasks_.spawn(keep_placing());
+  tasks_.spawn(keep_running(rpc.runtime(), [this] { return keep_placing(); }));
 }
 
 Task<> Service::keep_placing() {

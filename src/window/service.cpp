@@ -125,7 +125,7 @@ class Service::Impl {
  public:
   Impl(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router,
        Tuning tuning)
-      : views(catalog, router.runtime().memory()),
+      : views(catalog, router.runtime()),
         context(catalog, views, partitions, router, tuning),
         pane_server(context),
         shards(context),

@@ -154,6 +154,12 @@ class Node:
         status = self.process and self.process.poll()
         assert status is None, f"the node has ended with status {status}:\n{self.log.read_text()[-8000:]}"
 
+    def assert_no_bug(self) -> None:
+        """Fails if it has logged one that it survived."""
+        lines = self.log.read_text(errors="replace").splitlines() if self.log.exists() else []
+        bugs = [line for line in lines if "internal error in " in line or "survived a broken invariant" in line]
+        assert not bugs, bugs[0]
+
     def kill(self) -> None:
         Node.running.discard(self)
         if self.process:
@@ -392,6 +398,7 @@ class Cluster:
         try:
             for node in self.nodes:
                 node.assert_alive()
+                node.assert_no_bug()
         finally:
             for node in self.nodes:
                 node.wipe()

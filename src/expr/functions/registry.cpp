@@ -5,7 +5,8 @@
 namespace millrace::expr {
 
 const Registry& Registry::instance() {
-  static const Registry registry = [] {
+  // Not const, since a test adds a function to it.
+  static Registry registry = [] {
     Registry all;
     for (const auto add :
          {add_arithmetic, add_comparisons, add_conversions, add_finishers, add_number_templates,

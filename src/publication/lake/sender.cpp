@@ -1,5 +1,6 @@
 #include "publication/lake/sender.h"
 
+#include "base/bugs.h"
 #include "format/print.h"
 #include "partition/host/host.h"
 #include "publication/health.h"
@@ -413,7 +414,8 @@ Task<> LakeSender::keep_sending() {
     try {
       Attempt attempt(*this);
       co_await attempt.run();
-    } catch (const Error& error) {
+    } catch (const std::exception& thrown) {
+      const Error error = as_error(runtime_, thrown);
       if (!status_.is_troubled()) backoff = Backoff(kBackoffMax);
       note_error(runtime_, def_->name, error, status_);
     }

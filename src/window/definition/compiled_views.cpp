@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/bugs.h"
 #include "catalog/model/room.h"
 #include "window/definition/bindings.h"
 
@@ -34,7 +35,7 @@ void CompiledViews::follow_catalog() {
                                         if (def) slots_[ViewId{def->plan_id()}] = {def};
                                       });
   if (before) check_again(*before);
-  for (const ViewId id : std::exchange(too_large_, too_large_for(*state_, memory_.limit_bytes()))) {
+  for (const ViewId id : std::exchange(too_large_, too_large_for(*state_, runtime_.memory().limit_bytes()))) {
     if (!too_large_.contains(id) && slots_.contains(id)) slots_.at(id).view.reset();
   }
   std::erase_if(left_out_, [&](ViewId id) { return !slots_.contains(id) || !slots_.at(id).view; });
@@ -57,7 +58,8 @@ void CompiledViews::check(Slot& slot) const {
   slot.fault.reset();
   try {
     check_bindings(*state_, *slot.def);
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(runtime_, thrown);
     slot.fault = error;
   }
 }
@@ -101,7 +103,8 @@ SharedView CompiledViews::find(ViewId id) {
   Slot& slot = slots_.at(id);
   try {
     if (!slot.view) slot.view = compile_now(slot.def);
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(runtime_, thrown);
     spdlog::error("view {} cannot run on this node: {}", slot.def->name, error.message());
     slot.view = nullptr;
     left_out_.insert(id);

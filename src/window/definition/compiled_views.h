@@ -18,7 +18,7 @@ class CompiledViews {
     uint64_t version = 0;
   };
 
-  CompiledViews(catalog::Service& catalog, const MemoryBudget& memory) : catalog_(catalog), memory_(memory) {}
+  CompiledViews(catalog::Service& catalog, Runtime& runtime) : catalog_(catalog), runtime_(runtime) {}
 
   // These go by the catalog's present state.
   bool exists(ViewId id);
@@ -55,7 +55,7 @@ class CompiledViews {
   SharedView compile_now(const std::shared_ptr<const catalog::ViewDef>& def);
 
   catalog::Service& catalog_;
-  const MemoryBudget& memory_;
+  Runtime& runtime_;
   std::shared_ptr<const catalog::State> state_;
   std::map<ViewId, Slot> slots_;
   std::set<ViewId> too_large_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/bugs.h"
 #include "base/finalized.h"
 #include "base/handle.h"
 #include "base/unexpected.h"
@@ -119,7 +120,8 @@ class Savers::Saver {
         subtotals_(Subtotals::keep(context, view)) {
     if (context.router.table(saved_in)->rollup->had_pages) unconverted_ = kUsableTime;
     tasks_.spawn(run());
-    tasks_.spawn(follow_erasures(context, view, saved_in));
+    tasks_.spawn(
+        keep_running(context.runtime, [this] { return follow_erasures(context_, plain_view_, saved_in_); }));
   }
 
   bool rewrite(Rewriting wanted) {
@@ -139,7 +141,8 @@ class Savers::Saver {
         next_at = context_.runtime.now() + jittered(context_.runtime, kReviewEvery);
         pause = kReviewEvery;
         if (is_empty(unconverted_)) co_await wait_for_work();
-      } catch (const Error& error) {
+      } catch (const std::exception& thrown) {
+        const Error error = as_error(context_.runtime, thrown);
         ++context_.runtime.metrics()["window_saves_failed_total"];
         spdlog::warn("view {} cannot save its windows for now: {}", view_->def->name, error.message());
         pause = error.is(sqlstate::kUnavailable) ? 1s : std::min(2 * pause, kRetryDelayMax);
@@ -169,7 +172,7 @@ class Savers::Saver {
     if (has_work(clock->reading().marks) || saved_.restated < wanted_.saved || folded_ < wanted_.folded)
       co_return;
     TaskScope watching;
-    watching.spawn(watch_clock());
+    watching.spawn(guarded(context_.runtime, watch_clock()));
     co_await wanted_more_.wait_until(until);
   }
 
@@ -336,7 +339,8 @@ class Savers::Saver {
       co_await sleep(context_.runtime, kReportEvery);
       try {
         co_await changes.collect(latest_marks());
-      } catch (const Error& error) {
+      } catch (const std::exception& thrown) {
+        const Error error = as_error(context_.runtime, thrown);
         spdlog::debug("view {} cannot collect its changes for now: {}", view_->def->name, error.message());
       }
     }
@@ -558,7 +562,7 @@ class Savers::Saver {
 
 Savers::Savers(const Context& context)
     : context_(context), feeds_(context.router), resaving_(context.runtime) {
-  tasks_.spawn(run());
+  tasks_.spawn(keep_running(context.runtime, [this] { return run(); }));
 }
 
 Savers::~Savers() = default;
@@ -587,7 +591,12 @@ bool Savers::follow_catalog() {
         context_.views.find(ViewId{catalog::find(state->views, table->rollup->view)->plan_id()});
     if (!view || !is_saver(context_, *table, *view, left_to_this_node_)) continue;
     std::unique_ptr<Saver>& saver = savers_[table->id] = std::move(before[table->id]);
-    if (!saver) saver = std::make_unique<Saver>(context_, feeds_, resaving_, view, table->id);
+    try {
+      if (!saver) saver = std::make_unique<Saver>(context_, feeds_, resaving_, view, table->id);
+    } catch (const std::exception& thrown) {
+      note_bug(context_.runtime, thrown);
+      savers_.erase(table->id);
+    }
   }
   return are_any;
 }

@@ -65,8 +65,9 @@ void WindowWriter::spare_frozen_windows() {
 Task<> WindowWriter::add(SharedWindowVersion window_version, uint32_t restated) {
   const Timestamp end = window_version->result.window.end;
   Head head = co_await add_rows(std::move(window_version));
-  // With more memory it would have had rows, so its records must stay.
-  if (head.error && head.error->is(sqlstate::kOutOfMemory)) throw Error(*head.error);
+  // With more memory, or without a bug, it would have had rows, so its records must stay.
+  if (head.error && (head.error->is(sqlstate::kOutOfMemory) || head.error->is(sqlstate::kInternal)))
+    throw Error(*head.error);
   const bool has_states = !view_->is_stacked() && has_mergeable_results(view_->plan);
   if (has_states) head.counted_through = restated;
   heads_.push_back({head_number(restated), end, std::move(head), has_states});

@@ -25,14 +25,17 @@ bool expects_removals(const catalog::State& state, partition::TableId id) {
 }  // namespace
 
 LayoutKeeper::LayoutKeeper(const Context& context, partition::TableId table,
-                           std::shared_ptr<partition::ShardGroup> group, Layout adopted)
+                           std::shared_ptr<partition::ShardGroup> group, Layout adopted,
+                           const std::function<void(const Error&)>& on_bug)
     : context_(context),
       table_(table),
       group_(std::move(group)),
       tenure_(context.runtime.random() | 1),
       layout_(Layout::parse(group_->note())),
       logged_version_(layout_.version),
-      planned_(context.runtime) {
+      planned_(context.runtime),
+      planning_(context.runtime, on_bug),
+      logging_(context.runtime, on_bug) {
   if (adopted.version > layout_.version) layout_ = std::move(adopted);
   planner_ = std::make_shared<LayoutPlanner>(layout_);
 }

@@ -1,6 +1,7 @@
 // What the merger of a table's first shard does for the layout: it plans it, logs it, and tells all replicas.
 #pragma once
 
+#include "base/bugs.h"
 #include "partition/host/shard_group.h"
 #include "window/definition/context.h"
 #include "window/merging/protocol.h"
@@ -16,7 +17,7 @@ class LayoutKeeper {
  public:
   // It goes on from `adopted`, which this replica has been going by, or else from the one in the log.
   LayoutKeeper(const Context& context, partition::TableId table, std::shared_ptr<partition::ShardGroup> group,
-               Layout adopted);
+               Layout adopted, const std::function<void(const Error&)>& on_bug);
   void stop();
 
   // Nothing if it has stopped.
@@ -41,8 +42,8 @@ class LayoutKeeper {
   bool is_stopped_ = false;
   Instant planned_at_;
   Signal planned_;
-  TaskScope planning_;
-  TaskScope logging_;
+  GuardedScope planning_;
+  GuardedScope logging_;
 };
 
 }  // namespace millrace::window

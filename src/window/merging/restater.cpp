@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/bugs.h"
 #include "base/stoppable.h"
 #include "expr/rewrite.h"
 #include "window/definition/marks.h"
@@ -152,7 +153,7 @@ void Restater::publish(const PaneSnapshot& holding, const partition::ClockState&
   if (views.empty()) siblings_.clear();
   if (job.versions.empty() || job.targets.empty()) return finish(job);
   is_busy_ = true;
-  task_.spawn(run(std::move(job)));
+  task_.spawn(guarded(shared_.context.runtime, run(std::move(job)), shared_.on_bug));
 }
 
 Task<> Restater::run(Job job) {
@@ -162,7 +163,8 @@ Task<> Restater::run(Job job) {
     const auto work = [&]() -> Task<> {
       try {
         co_await compare(job);
-      } catch (const Error& error) {
+      } catch (const std::exception& thrown) {
+        const Error error = as_error(runtime, thrown);
         spdlog::warn("the rows that a restatement changed are left to subscribers: {}", error.message());
       }
       ended.set();

@@ -19,6 +19,7 @@ class Restater {
     const Context& context;
     ResultLogSet& log_set;
     std::function<void()> on_due;
+    std::function<void(const Error&)> on_bug;
     Turns turns{context.runtime, 1};  // So that they take one worker between them.
   };
 

@@ -1,5 +1,7 @@
 #include "window/merging/result_log_set.h"
 
+#include "base/bugs.h"
+
 namespace millrace::window {
 namespace {
 
@@ -64,7 +66,7 @@ SharedOutlet ResultLogSet::follow(const Address& node, const Seen& seen, Instant
         Signal(context_.runtime));
   if (seen.provisional.value_or(0) != 0 && outlet->result_log.is_foreign(seen))
     outlet->has_unknown_revisions = true;
-  if (tasks_.size() == 0) tasks_.spawn(tend());
+  if (tasks_.size() == 0) tasks_.spawn(keep_running(context_.runtime, [this] { return tend(); }));
   const Outlet::Audience audience{seen.subscribers, seen.provisional.has_value(), seen.wants_changes, until,
                                   std::min(seen.through, seen.delivered)};
   const auto [place, is_new] = outlet->audiences.try_emplace(node, audience);

@@ -38,6 +38,8 @@ struct Outlet {
   bool has_unknown_revisions = false;
   // On a subscriber's node: the newest revision that comes in pages, until its channel fetches it.
   SharedWindowVersion paged_revision;
+  // On a subscriber's node: what its subscribers fail with, since a bug has met its last news.
+  std::optional<Error> failure;
 };
 
 using SharedOutlet = std::shared_ptr<Outlet>;

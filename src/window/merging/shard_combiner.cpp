@@ -1,5 +1,6 @@
 #include "window/merging/shard_combiner.h"
 
+#include "base/bugs.h"
 #include "base/exertion.h"
 #include "base/stoppable.h"
 #include "base/unexpected.h"
@@ -91,7 +92,14 @@ ShardCombiner::ShardCombiner(const Context& context, partition::TableId table, F
       woken_(context.runtime),
       demand_(context.runtime),
       charge_(context) {
-  tasks_.spawn(run());
+  tasks_.spawn(keep_running(context.runtime, [this] {
+    // After a bug, all copies are made anew.
+    following_.cancel();
+    parts_.clear();
+    sources_.clear();
+    is_woken_ |= !log_set_.outlets().empty();
+    return run();
+  }));
 }
 
 void ShardCombiner::stop() {
@@ -122,6 +130,7 @@ Task<> ShardCombiner::run() {
     co_await join_changed();
     if (context_.runtime.now() < tick_at) continue;
     tick_at = context_.runtime.now() + kTick;
+    start_failed_anew();
     // Only a merger of 0.5.1 sends finals to a copy that is full.
     const bool drops_finals = charge_.is_excessive();
     size_t bytes = 0;
@@ -150,7 +159,8 @@ void ShardCombiner::choose_sources() {
   changed_.clear();
   sources_.clear();
   for (const auto& [group, role] : wanted) sources_.push_back({group, role});
-  for (size_t source = 0; source < sources_.size(); ++source) following_.spawn(follow(source));
+  for (size_t source = 0; source < sources_.size(); ++source)
+    following_.spawn(keep_running(context_.runtime, [this, source] { return follow(source); }));
   has_new_demand_ = true;
 }
 
@@ -376,7 +386,7 @@ Task<> ShardCombiner::join_changed() {
     const auto outlet = log_set_.outlets().find(id);
     const auto parts = parts_.find(id);
     if (outlet == log_set_.outlets().end() || parts == parts_.end()) continue;
-    if (parts->second.decoding.size() > 0) continue;
+    if (parts->second.decoding.size() > 0 || failed_.contains(id)) continue;
     if (audience_ == For::kThisNode && !views.emplace(id, context_.views.find(id)).first->second) continue;
     const ResultLog& whole = outlet->second->result_log;
     ResultDelta news = join(id, parts->second, whole);
@@ -404,8 +414,12 @@ Task<> ShardCombiner::join_changed() {
         for (const ResultDelta& news : all) {
           const View& view = *views.at(news.view);
           const auto decode = [&] { return with_rows(view, news); };
-          // A nominee takes several bytes.
-          quick.push_back(view.ranking ? shared->within_allowance(news.bytes() / 8, decode) : decode());
+          try {
+            // A nominee takes several bytes.
+            quick.push_back(view.ranking ? shared->within_allowance(news.bytes() / 8, decode) : decode());
+          } catch (const std::exception&) {
+            quick.emplace_back();  // It fails again by itself.
+          }
         }
         return quick;
       });
@@ -429,10 +443,31 @@ ResultDelta ShardCombiner::join(ViewId view, Parts& parts, const ResultLog& whol
 Task<> ShardCombiner::decode_alone(SharedView view, ResultDelta news) {
   const Priority priority = news.finals.empty() ? Priority::kRevision : Priority::kPane;
   const auto decode = [view, news = std::move(news)] { return with_rows(*view, news); };
-  apply(co_await (view->ranking ? context_.slow_work->run(Priority::kPane, decode)
-                                : offload_stoppable(context_.runtime, priority, decode)));
+  try {
+    apply(co_await (view->ranking ? context_.slow_work->run(Priority::kPane, decode)
+                                  : offload_stoppable(context_.runtime, priority, decode)));
+  } catch (const std::exception& thrown) {
+    fail_view(view->id(), note_bug(context_.runtime, thrown));
+  }
   changed_.insert(view->id());
   wake();
+}
+
+void ShardCombiner::fail_view(ViewId view, const Error& error) {
+  failed_.insert(view);
+  const auto outlet = log_set_.outlets().find(view);
+  if (outlet == log_set_.outlets().end()) return;
+  outlet->second->failure = error;
+  outlet->second->changed.notify();
+}
+
+void ShardCombiner::start_failed_anew() {
+  for (const ViewId view : std::exchange(failed_, {})) {
+    stop_following(view);
+    parts_.erase(view);
+    if (log_set_.outlets().contains(view)) log_set_.outlets().at(view)->failure.reset();
+    has_new_demand_ = is_woken_ = true;
+  }
 }
 
 void ShardCombiner::apply(ResultDelta news) {

@@ -67,6 +67,8 @@ class ShardCombiner {
   ResultDelta join(ViewId view, Parts& parts, const ResultLog& whole);
   Task<> decode_alone(SharedView view, ResultDelta news);
   void apply(ResultDelta news);
+  void fail_view(ViewId view, const Error& error);
+  void start_failed_anew();
   void label(Outlet& outlet) const;
   void withdraw_behind_erasure();
 
@@ -79,7 +81,8 @@ class ShardCombiner {
   bool bypasses_combiner_ = false;  // For large views.
   std::map<ViewId, Parts> parts_;
   std::set<ViewId> changed_;
-  uint32_t erasure_ = 0;  // The last that it knew of at `erasure_noted_at_`.
+  std::set<ViewId> failed_;  // Their copies wait to be made anew.
+  uint32_t erasure_ = 0;     // The last that it knew of at `erasure_noted_at_`.
   Instant erasure_noted_at_;
   bool has_new_demand_ = false;
   bool is_woken_ = false;

@@ -1,5 +1,7 @@
 #include "window/merging/shard_host.h"
 
+#include "base/bugs.h"
+
 #include <spdlog/spdlog.h>
 
 namespace millrace::window {
@@ -31,9 +33,9 @@ ShardHost::ShardHost(const Context& context) : context_(context) {
       }),
       context.rpc.serve<CopyPanes>(
           [this](const Caller&, CopyPanes request) { return answer_copy(std::move(request)); })};
-  tasks_.spawn(run());
-  tasks_.spawn(clear_shelves());
-  tasks_.spawn(report_progress());
+  tasks_.spawn(keep_running(context_.runtime, [this] { return run(); }));
+  tasks_.spawn(keep_running(context_.runtime, [this] { return clear_shelves(); }));
+  tasks_.spawn(keep_running(context_.runtime, [this] { return report_progress(); }));
 }
 
 ShardHost::~ShardHost() {
@@ -55,9 +57,10 @@ void ShardHost::follow_catalog() {
       std::shared_ptr<partition::ShardGroup> group = context_.partitions.shard_group(table->id, index);
       if (!group) continue;
       const auto known = before.find({table->id, index});
-      if (known != before.end() && known->second->group() == group) {
+      if (known != before.end() && known->second->group() == group && !known->second->is_broken()) {
         replicas_.insert(before.extract(known)).position->second->follow_catalog(count);
       } else {
+        if (known != before.end()) known->second->stop();
         replicas_[{table->id, index}] =
             std::make_shared<ShardReplica>(context_, table->id, Shard{index, count}, std::move(group));
       }

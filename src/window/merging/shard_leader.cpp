@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/bugs.h"
 #include "base/stoppable.h"
 #include "partition/host/hosted_table.h"
 #include "window/definition/marks.h"
@@ -79,7 +80,7 @@ ShardLeader::ShardLeader(const Context& context, partition::TableId table, Shard
                  has_new_demand_ = true;
                  wake();
                }),
-      restating_{context, log_set_, [this] { wake(); }},
+      restating_{context, log_set_, [this] { wake(); }, listener_.on_bug},
       pages_(context),
       woken_(context.runtime),
       stepped_(context.runtime),
@@ -214,8 +215,12 @@ Task<> ShardLeader::run() {
       tasks_.spawn(apply(std::move(set), std::move(edit)));
     }
     for (PullPlanner::Round& round : effects.rounds) {
-      TaskScope& scope = round.pull.terms.is_apart ? rounds_apart_[round.pull.sets[0].set->id] : tasks_;
-      scope.spawn(run_round(std::move(round)));
+      if (round.pull.terms.is_apart) {
+        TaskScope& scope = rounds_apart_[round.pull.sets[0].set->id];
+        scope.spawn(guarded(context_.runtime, run_round(std::move(round)), listener_.on_bug));
+      } else {
+        tasks_.spawn(run_round(std::move(round)));
+      }
     }
     // Panes from a peer may be ahead of what this node has heard from the clock.
     for (const auto& [id, set] : sets_) {
@@ -330,7 +335,8 @@ Task<Result<Pulled>> ShardLeader::pull_for(const PullPlanner::Round& round) {
     try {
       outcome.set(co_await pull(context_, round.pull, context_.router.table(table_)->partition_ids(),
                                 is_refresh ? kRefreshPatience : kSealPatience));
-    } catch (const Error& error) {
+    } catch (const std::exception& thrown) {
+      const Error error = as_error(context_.runtime, thrown);
       spdlog::debug("panes could not be pulled: {}", error.message());
       outcome.set(std::unexpected(error));
     }
@@ -423,7 +429,8 @@ Task<> ShardLeader::settle_removals(const PullPlanner::Round& round, Result<Pull
   try {
     co_await when_all(context_.runtime, std::move(plans));
     co_await read_lost_cells(context_, asked, *pulled);
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context_.runtime, thrown);
     pulled = std::unexpected(error);
   }
 }
@@ -491,7 +498,8 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
     } else if (kind == Edit::Kind::kSlice && set.holding.are_open_panes_copied()) {
       co_await copy_to_replica(set);
     }
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context_.runtime, thrown);
     co_return give_up(set, error);
   }
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes());
@@ -572,7 +580,8 @@ Task<> ShardLeader::publish_soon(SharedSet set) {
   set->wants_publishing = false;
   try {
     co_await publish_finals(*set);
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context_.runtime, thrown);
     give_up(*set, error);
   }
 }
@@ -624,7 +633,8 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
     const Timestamp event_time =
         std::max(clock_->reading().event_time.value_or(kBeginningOfTime), marks().seal());
     changed = co_await set->publisher.revise(holding, event_time, is_whole, std::move(revisions));
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context_.runtime, thrown);
     co_return give_up(*set, error);
   }
 

@@ -2,6 +2,7 @@
 // the results, and answers for them.
 #pragma once
 
+#include "base/bugs.h"
 #include "partition/host/table_metrics.h"
 #include "window/merging/kept_pages.h"
 #include "window/merging/read_blocks.h"
@@ -28,6 +29,7 @@ class ShardLeader {
     // The set should be that wide. It is urgent if it cannot go on otherwise.
     std::function<void(PaneSetId, Width, bool is_urgent)> on_too_narrow;
     std::function<void(PaneSetId)> on_too_few_shards;  // Though it is on all of them.
+    std::function<void(const Error&)> on_bug;          // One that is no single set's. It must be made anew.
   };
 
   ShardLeader(const Context& context, partition::TableId table, Shard shard, Listener listener);
@@ -177,7 +179,7 @@ class ShardLeader {
   Signal progressed_;
   Signal loss_accepted_;
   Signal set_removed_;
-  TaskScope tasks_;
+  GuardedScope tasks_{context_.runtime, listener_.on_bug};
   std::map<PaneSetId, TaskScope> rounds_apart_;  // They may never end, so they go with their set.
 };
 

@@ -110,9 +110,9 @@ void ShardReplica::start_shard_leader() {
   };
   const ShardLeader::Listener listener{
       on_sealed, std::bind_front(&ShardReplica::ask_for_width, this),
-      [this](PaneSetId id) { shard_leader_tasks_.spawn(ask_for_more_shards(id)); }};
+      [this](PaneSetId id) { shard_leader_tasks_.spawn(ask_for_more_shards(id)); }, on_bug_};
   if (shard_.index == 0)
-    layout_keeper_ = std::make_shared<LayoutKeeper>(context_, table_, group_, adopted_layout());
+    layout_keeper_ = std::make_shared<LayoutKeeper>(context_, table_, group_, adopted_layout(), on_bug_);
   shard_leader_ = std::make_shared<ShardLeader>(context_, table_, shard_, listener);
   for (const auto& [id, set] : sets_) shard_leader_->add(set->sealed_set.set(), set->part);
   std::map<ViewId, ViewInSet> members;

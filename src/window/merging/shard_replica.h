@@ -8,6 +8,7 @@
 // changes, it starts anew, and the merger takes its panes from a shard that had a wider part before.
 #pragma once
 
+#include "base/bugs.h"
 #include "window/merging/layout_keeper.h"
 #include "window/merging/pane_files.h"
 #include "window/merging/shard_leader.h"
@@ -23,6 +24,8 @@ class ShardReplica {
   void stop();
 
   const std::shared_ptr<partition::ShardGroup>& group() const { return group_; }
+  // By a bug. All that it holds can be computed again, so it is to be replaced.
+  bool is_broken() const { return is_broken_; }
   uint32_t shard_count() const { return shard_.count; }
   bool knows_its_sets() const { return !planned_.empty() || context_.views.of_table(table_).empty(); }
   // Call when the catalog has changed.
@@ -150,9 +153,15 @@ class ShardReplica {
   Signal sets_changed_;
   Signal files_opened_;
   Signal purge_asked_;
-  TaskScope shard_leader_tasks_;
-  TaskScope files_task_;
-  TaskScope tasks_;
+  bool is_broken_ = false;
+  Timer stopping_;
+  std::function<void(const Error&)> on_bug_ = [this](const Error&) {
+    is_broken_ = true;
+    stopping_ = context_.runtime.after(0s, [this] { stop(); });
+  };
+  GuardedScope shard_leader_tasks_{context_.runtime, on_bug_};
+  GuardedScope files_task_{context_.runtime, on_bug_};
+  GuardedScope tasks_{context_.runtime, on_bug_};
 };
 
 }  // namespace millrace::window

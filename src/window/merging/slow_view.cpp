@@ -1,11 +1,14 @@
 #include "window/merging/slow_view.h"
 
+#include "base/bugs.h"
+
 #include <spdlog/spdlog.h>
 
 namespace millrace::window {
 
 SlowView::SlowView(const Context& context, ResultLogSet& log_set, size_t piece_bytes_max)
-    : log_set_(log_set),
+    : runtime_(context.runtime),
+      log_set_(log_set),
       finals_{Publisher(context, log_set, piece_bytes_max, nullptr, Publisher::For::kOneSlowView)},
       revisions_{Publisher(context, log_set, piece_bytes_max, nullptr, Publisher::For::kOneSlowView)} {}
 
@@ -33,7 +36,8 @@ Task<> SlowView::run(Lane& lane) {
 Task<> SlowView::try_finals(Served view, PaneSnapshot holding, partition::ClockState marks) {
   try {
     co_await finals_.publisher.publish_finals(std::move(holding), marks, std::vector{view});
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(runtime_, thrown);
     spdlog::warn("finals of view {} are left to its readers: {}", view.binding->view->def->name,
                  error.message());
     finals_.publisher.clear();
@@ -47,7 +51,8 @@ Task<> SlowView::try_revisions(Served view, PaneSnapshot holding, Timestamp even
     std::vector<Publisher::Revision> revisions =
         co_await publisher.prepare(*holding.panes->set, std::vector{view});
     co_await publisher.revise(std::move(holding), event_time, is_whole, std::move(revisions));
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(runtime_, thrown);
     spdlog::warn("view {} could not be revised: {}", view.binding->view->def->name, error.message());
     publisher.clear();
   }

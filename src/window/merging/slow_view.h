@@ -29,6 +29,7 @@ class SlowView {
   Task<> try_finals(Served view, PaneSnapshot holding, partition::ClockState marks);
   Task<> try_revisions(Served view, PaneSnapshot holding, Timestamp event_time, bool is_whole);
 
+  Runtime& runtime_;
   ResultLogSet& log_set_;
   Lane finals_;
   Lane revisions_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/bugs.h"
 #include "base/unexpected.h"
 #include "window/merging/protocol.h"
 
@@ -21,7 +22,7 @@ constexpr Duration kHandsOnFor = 2min;
 }  // namespace
 
 Governor::Governor(const Context& context) : context_(context), triage_(context.runtime.worker_count()) {
-  tasks_.spawn(run());
+  tasks_.spawn(keep_running(context_.runtime, [this] { return run(); }));
 }
 
 Task<> Governor::run() {
@@ -38,7 +39,7 @@ Task<> Governor::run() {
     for (const auto& [table, set] : triage_.judge(now, loads)) tables_.at(table).wanted.insert(set);
     for (auto& [id, table] : tables_) {
       if (table.telling.size() == 0 && (triage_.drops_revisions(id) || !held(id).empty()))
-        table.telling.spawn(tell_mergers(id, table));
+        table.telling.spawn(guarded(context_.runtime, tell_mergers(id, table)));
     }
   }
 }
@@ -77,7 +78,8 @@ void Governor::measure(partition::TableId id, Duration elapsed, std::vector<Tria
 
   if (all_used >= kNoticeable || !table.suspended.empty()) table.paced_until = now + kPacedFor;
   if (table.counting.size() > 0) return;
-  if (now < table.paced_until) return table.counting.spawn(count_records(id, table));
+  if (now < table.paced_until)
+    return table.counting.spawn(guarded(context_.runtime, count_records(id, table)));
   table.pace = {};
   table.positions.clear();
   table.has_counted = false;

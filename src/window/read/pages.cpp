@@ -1,5 +1,6 @@
 #include "window/read/pages.h"
 
+#include "base/bugs.h"
 #include "window/merging/protocol.h"
 #include "window/read/recomputation.h"
 
@@ -21,7 +22,8 @@ Task<> ask_merger(const Context& context, ReadPage request, Future<Result<Bytes>
         co_await partition::ask_role(context.router, table, group, kPatience, kAnswerTimeMax, make_request);
     if (!page) throw partition::unreachable(*context.router.table(table), std::array{group});
     answer.set(std::move(*page));
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context.runtime, thrown);
     answer.set(std::unexpected(error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message())
                                                      : error));
   }

@@ -1,5 +1,6 @@
 #include "window/read/reader.h"
 
+#include "base/bugs.h"
 #include "base/stoppable.h"
 #include "expr/rewrite.h"
 #include "window/definition/cut_window.h"
@@ -56,7 +57,8 @@ Task<Heard> hear_clock(const Context& context, partition::TableId table, Duratio
   const auto ask = [&]() -> Task<> {
     try {
       answer.set(co_await context.clock_reads->get(table));
-    } catch (const Error& error) {
+    } catch (const std::exception& thrown) {
+      const Error error = as_error(context.runtime, thrown);
       answer.set(std::unexpected(error));
     }
   };
@@ -325,7 +327,8 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers_while_sealing(TimeRange ends
     try {
       answer = co_await ask_mergers(ends);
       ended.set({});
-    } catch (const Error& error) {
+    } catch (const std::exception& thrown) {
+      const Error error = as_error(context_.runtime, thrown);
       ended.set(std::unexpected(error));
     }
   };
@@ -335,7 +338,8 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers_while_sealing(TimeRange ends
         co_await sleep(context_.runtime, 2 * kWatchInterval);
         co_await check_seal();
       }
-    } catch (const Error& error) {
+    } catch (const std::exception& thrown) {
+      const Error error = as_error(context_.runtime, thrown);
       ended.set(std::unexpected(error));
     }
   };
@@ -744,7 +748,8 @@ Task<> WindowReader::find_next(Future<Outcome> outcome) {
     if (result && result->error) throw Error(*result->error);
     if (is_incomplete()) check_still_joined(context_, *view_->def);
     outcome.set(std::move(result));
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context_.runtime, thrown);
     outcome.set(std::unexpected(error));
   }
 }
@@ -765,7 +770,8 @@ Task<> WindowReader::watch_partitions(Future<Outcome> outcome) const {
           kWatchPatience);
       if (!found.missing.empty()) throw partition::unreachable(*table, found.missing);
     }
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context_.runtime, thrown);
     outcome.set(std::unexpected(error));
   }
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/bugs.h"
 #include "base/finalized.h"
 #include "partition/host/shard_group.h"
 
@@ -92,7 +93,8 @@ Readers& Readers::of(const Context& context) {
 std::shared_ptr<Readers::Use> Readers::use_of(const SharedView& view) {
   std::shared_ptr<Use>& use = uses_[view->id()];
   if (!use) use = std::make_shared<Use>(view);
-  if (reporting_.size() == 0) reporting_.spawn(keep_reporting());
+  if (reporting_.size() == 0)
+    reporting_.spawn(keep_running(context_.runtime, [this] { return keep_reporting(); }));
   return use;
 }
 

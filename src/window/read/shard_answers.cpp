@@ -1,5 +1,7 @@
 #include "window/read/shard_answers.h"
 
+#include "base/bugs.h"
+
 namespace millrace::window {
 namespace {
 
@@ -59,7 +61,8 @@ Task<std::optional<ReadWindows::Answer>> ask_all(const Context& context, const R
       answers[i] = std::move(*answer);
       const Spread spread = answers[i].spread;
       if (spread.has(i) && ++answered[spread] == spread.width_among(sources.size())) complete = spread;
-    } catch (const Error& error) {
+    } catch (const std::exception& thrown) {
+      const Error error = as_error(context.runtime, thrown);
       if (!failure || !error.is(sqlstate::kUnavailable)) failure = error;
     }
     // A shard that has no merger matters only if it has some of the groups.

@@ -108,6 +108,7 @@ class Aggregation {
   }
 
   Task<std::vector<PackedPane>> finish() {
+    if (filler_->bug()) throw std::logic_error(*filler_->bug());
     if (filler_->has_failed()) throw Error(sqlstate::kInternal, "the rows of a view could not be aggregated");
     std::vector<SplitPane> filled = co_await offload(context_.runtime, Priority::kScan,
                                                      [filler = filler_] { return filler->take_panes(1); });

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/bugs.h"
 #include "window/definition/changed_windows.h"
 #include "window/definition/stacking.h"
 #include "window/read/source_rows.h"
@@ -27,7 +28,7 @@ std::shared_ptr<const Subtotals> Subtotals::keep(const Context& context, const S
 
 Subtotals::Subtotals(const Context& context, SharedView view)
     : context_(context), view_(std::move(view)), charge_(context) {
-  tasks_.spawn(run());
+  tasks_.spawn(keep_running(context_.runtime, [this] { return run(); }));
 }
 
 Task<> Subtotals::run() {

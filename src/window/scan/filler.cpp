@@ -64,7 +64,7 @@ uint32_t Filler::pane_at(Timestamp time) {
 }
 
 void Filler::add(const Page& page, Bitmap& rows, RowSpan branches) {
-  if (is_slow_ || !page.extent.overlaps(range_)) return;
+  if (is_slow_ || bug_ || !page.extent.overlaps(range_)) return;
   // What earlier records have left unused is no licence for one to take that long.
   const uint64_t earned = kUnitsGranted + kUnitsPerRecord * records_seen_;
   const uint64_t units_left = page.is_limited
@@ -77,6 +77,9 @@ void Filler::add(const Page& page, Bitmap& rows, RowSpan branches) {
   } catch (const Interrupted& interrupted) {
     if (!interrupted.is_by(limit)) throw;
     is_slow_ = true;
+  } catch (const std::logic_error& bug) {
+    has_failed_ = true;
+    bug_ = bug;
   }
   units_ += units_left - limit.units_left();
 }

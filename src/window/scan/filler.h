@@ -52,6 +52,8 @@ class Filler {
   void mark_slow() { is_slow_ = true; }
   // Whether it lacks records, for an error that not all of its views would have met.
   bool has_failed() const { return has_failed_; }
+  // If that is why. It must not fail the other sets of its scan.
+  const std::optional<std::logic_error>& bug() const { return bug_; }
   size_t pane_count() const { return pane_count_; }
   size_t memory_bytes() const { return cell_bytes_ + timeline_.memory_bytes(); }
 
@@ -84,6 +86,7 @@ class Filler {
   size_t pane_count_ = 0;          // Of those that have records.
   std::optional<Cells> cells_;
   bool has_failed_ = false;
+  std::optional<std::logic_error> bug_;
   bool is_slow_ = false;
   uint64_t records_seen_ = 0;
   uint64_t work_ = 0;

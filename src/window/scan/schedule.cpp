@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "base/bugs.h"
 #include "base/exertion.h"
 
 namespace millrace::window {
@@ -120,6 +121,9 @@ void Schedule::run(SharedTask& task) {
     work = task.run(page_);
   } catch (const Error&) {
     give_up(task);
+  } catch (const std::logic_error&) {
+    if (!survives_bugs()) throw;
+    give_up(task);  // The set whose bug it is meets it again by itself.
   } catch (const Interrupted& interrupted) {
     if (!interrupted.is_by(limit)) throw;
     give_up(task);

@@ -446,6 +446,8 @@ class Answer {
     if (!pass.is_too_much) {
       if (is_base(*use.part)) found.open.scanned += share_of(pass.scanned, use.time, pass.range);
       std::ranges::move(use.picked, std::back_inserter(*use.panes));
+    } else if (pass.error) {
+      found = {.is_too_much = true, .error = pass.error};
     } else if (pass.is_slow || pass.cost->is_suspended() || use.failing == Failing::kAll) {
       found = {.is_too_much = true,
                .is_slow = pass.is_slow && !terms_.is_apart && !pass.cost->is_suspended(),

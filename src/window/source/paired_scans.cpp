@@ -1,5 +1,6 @@
 #include "window/source/paired_scans.h"
 
+#include "base/bugs.h"
 #include "window/scan/scan.h"
 
 namespace millrace::window {
@@ -32,7 +33,8 @@ void LastRecordKeeper::account() {
   context_.runtime.metrics()["window_last_records_bytes"] = static_cast<int64_t>(cache_->memory_bytes());
   context_.runtime.metrics()["window_predecessors_scanned_total"] +=
       static_cast<int64_t>(cache_->records_read_back.exchange(0));
-  if (cache_->memory_bytes() > 0 && tasks_.size() == 0) tasks_.spawn(tend());
+  if (cache_->memory_bytes() > 0 && tasks_.size() == 0)
+    tasks_.spawn(keep_running(context_.runtime, [this] { return tend(); }));
   if (cache_->memory_bytes() > 0 && charge_.is_excessive()) crowded_.notify();
 }
 

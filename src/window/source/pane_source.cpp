@@ -152,6 +152,7 @@ Task<> PaneSource::answer_reader(const PullPanes& request, std::span<const Known
     found.changes.stamp.add(stamp_of_predecessors(sets[i].set->reach, pass.range, views));
     found.processor_time = pass.cost->take_unreported();
     found.is_too_much = pass.is_too_much;
+    found.error = pass.error;
     found.is_slow = pass.is_too_much && pass.is_slow;
     if (terms.sliced_read != 0) found.changes.positions = positions_of(views);
     if (pass.is_too_much) continue;

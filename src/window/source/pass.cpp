@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/bugs.h"
 #include "base/handle.h"
 #include "base/stoppable.h"
 #include "window/scan/scan.h"
@@ -244,6 +245,7 @@ class Job {
       const size_t own = filler->memory_bytes();
       bytes += own;
       if (own > largest.first) largest = {own, pass};
+      if (filler->bug()) pass->error = note_bug(context_.runtime, *filler->bug());
       pass->is_slow |= filler->is_slow();
       pass->is_too_much |= filler->pane_count() > kPanesMax || filler->has_failed() || filler->is_slow() ||
                            pass->cost->is_suspended();

@@ -39,8 +39,9 @@ struct Pass {
   bool goes_on = false;  // As in Pairing.
 
   std::vector<SplitPane> panes;
-  uint64_t scanned = 0;      // About how many records its scan read in `range`.
-  bool is_too_much = false;  // Then those are of no use.
+  uint64_t scanned = 0;        // About how many records its scan read in `range`.
+  bool is_too_much = false;    // Then those are of no use.
+  std::optional<Error> error;  // With that, if it is for a bug.
   // Others should not wait for it again: it exceeded its allowance, or was among the dear ones in a long
   // scan.
   bool is_slow = false;

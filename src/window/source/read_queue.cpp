@@ -1,5 +1,6 @@
 #include "window/source/read_queue.h"
 
+#include "base/bugs.h"
 #include "base/handle.h"
 #include "window/source/pull.h"
 
@@ -291,7 +292,8 @@ Task<> ReadQueue::run(Line& line, Step& step) {
     }
     for (size_t i = 0; i < askers.size(); ++i) reply.sets[i].processor_time /= askers[i];
     co_await take(step, reply, places);
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context_.runtime, thrown);
     for (const SharedWaiting& pull : step.pulls) pull->done.set(std::unexpected(error));
   }
 

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/bugs.h"
 #include "base/handle.h"
 #include "window/source/deltas.h"
 
@@ -61,7 +62,7 @@ bool RecentScans::Part::has(TimeRange time) const {
 
 RecentScans::RecentScans(const Context& context, ScanQueue& queue)
     : context_(context), queue_(queue), charge_(context) {
-  tasks_.spawn(tend());
+  tasks_.spawn(keep_running(context_.runtime, [this] { return tend(); }));
 }
 
 RecentScans::Set& RecentScans::of(partition::TableId table, PaneSetId set) {
@@ -125,7 +126,8 @@ Task<> RecentScans::run(ScanQueue::Order order, std::span<const SharedPart> part
     for (const SharedPart& part : parts) {
       if (!part->changes) note_corrections(*part->set, order.views, part->pass.panes);
     }
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context_.runtime, thrown);
     outcome = std::unexpected(for_caller(error));
   }
   for (const SharedPart& part : parts) {

@@ -1,5 +1,6 @@
 #include "window/source/scan_queue.h"
 
+#include "base/bugs.h"
 #include "base/handle.h"
 #include "window/source/protocol.h"
 
@@ -148,7 +149,8 @@ Task<> ScanQueue::run(Batch& batch) {
   try {
     co_await run_passes(context_, order.table, std::move(passes), order.views, std::move(pace));
     batch.outcome.emplace();
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context_.runtime, thrown);
     batch.outcome = std::unexpected(for_caller(error));
   }
   batch.ended.notify();

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/bugs.h"
 #include "window/definition/changed_windows.h"
 #include "window/subscribe/sender.h"
 
@@ -118,7 +119,7 @@ class ChangeFollower {
   Timestamp read_through_ = kBeginningOfTime;
   // These were found empty by a read whose restatement removes nothing there, and so got no message.
   EndSet passed_over_;
-  TaskScope tasks_;
+  GuardedScope tasks_{context_.runtime, [this](const Error& error) { outbox_.fail(error); }};
 };
 
 }  // namespace millrace::window

@@ -1,5 +1,6 @@
 #include "window/subscribe/channel.h"
 
+#include "base/bugs.h"
 #include "base/handle.h"
 #include "base/unexpected.h"
 #include "window/definition/marks.h"
@@ -60,9 +61,10 @@ Channel::Channel(const Context& context, SharedView view, std::shared_ptr<ShardC
   const uint32_t restated = marks.restatements_done();
   outlet_ = combiner_->log_set().follow({}, {view_->id(), before, restated, last_loss(restated, marks)},
                                         Instant::max());
-  tasks_.spawn(follow_log());
-  tasks_.spawn(follow_clock());
-  tasks_.spawn(view_->has_panes() ? fetch_revisions() : revise_here());
+  tasks_.spawn(keep_running(context_.runtime, [this] { return follow_log(); }));
+  tasks_.spawn(keep_running(context_.runtime, [this] { return follow_clock(); }));
+  tasks_.spawn(keep_running(context_.runtime,
+                            [this] { return view_->has_panes() ? fetch_revisions() : revise_here(); }));
 }
 
 std::shared_ptr<Channel> Channel::join(std::shared_ptr<Channel> channel, Emit emit, Place place) {
@@ -256,7 +258,7 @@ Channels::Channels(const Context& context)
       surveys_(context.runtime, [&context](auto before) { return find_records_end(context, before); }),
       change_surveys_(context.runtime, [&context](auto after) { return find_changes(context, after); }),
       heartbeat_(context.runtime) {
-  tasks_.spawn(beat());
+  tasks_.spawn(keep_running(context_.runtime, [this] { return beat(); }));
 }
 
 Channels::~Channels() {

@@ -28,6 +28,7 @@ class Channel {
   const partition::ClockFollower& clock() const { return *clock_; }
   const partition::ClockState& marks() const { return clock_->reading().marks; }
   // Notified when the result log has changed, or the marks have a new loss.
+  const std::optional<Error>& failure() const { return outlet_->failure; }
   Signal& changed() { return outlet_->changed; }
   // Notified when either has a new restatement.
   Signal& restated() { return restated_; }

@@ -1,5 +1,7 @@
 #include "window/subscribe/history.h"
 
+#include "base/bugs.h"
+
 namespace millrace::window {
 namespace {
 
@@ -65,7 +67,8 @@ Task<> History::read() {
         reader_ = nullptr;
       }
     }
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context_.runtime, thrown);
     error_ = error;
     reader_ = nullptr;
   }

@@ -1,5 +1,6 @@
 #include "window/subscribe/renderer.h"
 
+#include "base/bugs.h"
 #include "base/stoppable.h"
 
 namespace millrace::window {
@@ -35,7 +36,7 @@ Task<Rendered> Renderer::events_for(Delivery delivery, Priority priority) {
 
 Task<SharedSpool> Renderer::spool_for(Delivery delivery, Priority priority) {
   delivery.is_spooled = true;
-  co_return or_throw(Result<SharedSpool>((co_await rendering_of(std::move(delivery), priority))->spool));
+  co_return (co_await rendering_of(std::move(delivery), priority))->spool;
 }
 
 Task<uint64_t> Renderer::digest_of(WindowResult result) const {
@@ -59,34 +60,39 @@ Task<std::shared_ptr<Renderer::Rendering>> Renderer::rendering_of(Delivery deliv
     renderings_.erase(found);  // A window's pages would push out all other renderings.
   }
   if (!rendering->is_done) co_await rendering->done.wait();
+  if (rendering->failure) throw Error(*rendering->failure);
   co_return rendering;
 }
 
 // Not a task of any one subscriber's, which may leave while others wait.
 Task<> Renderer::run(std::shared_ptr<Rendering> rendering, Priority priority) {
-  if (rendering->delivery.is_spooled) {
-    const auto fill = [view = view_, filter = filter_, delivery = rendering->delivery, space = spill_] {
-      const auto spool = std::make_shared<Spool>(space);
-      render(*view, filter, delivery, *spool);
-      return spool;
-    };
-    try {
-      rendering->spool = co_await offload_stoppable(runtime_, priority, fill);
-    } catch (const Error& error) {
-      rendering->spool = std::unexpected(error);
-    }
-  } else if (rendering->delivery.json &&
-             rendering->delivery.window_version->result.rows.rows > kEventsPerJob * Event::kRowsMax) {
-    rendering->rendered = co_await render_in_parallel(rendering->delivery, priority);
-  } else {
-    rendering->rendered = co_await offload_stoppable(
-        runtime_, priority, [view = view_, filter = filter_, delivery = rendering->delivery] {
-          return render(*view, filter, delivery);
-        });
+  try {
+    co_await fill(*rendering, priority);
+  } catch (const std::exception& thrown) {
+    rendering->failure = as_error(runtime_, thrown);
   }
   rendering->is_done = true;
   count(rendering);
   rendering->done.notify();
+}
+
+Task<> Renderer::fill(Rendering& rendering, Priority priority) {
+  if (rendering.delivery.is_spooled) {
+    const auto spooled = [view = view_, filter = filter_, delivery = rendering.delivery, space = spill_] {
+      const auto spool = std::make_shared<Spool>(space);
+      render(*view, filter, delivery, *spool);
+      return spool;
+    };
+    rendering.spool = co_await offload_stoppable(runtime_, priority, spooled);
+  } else if (rendering.delivery.json &&
+             rendering.delivery.window_version->result.rows.rows > kEventsPerJob * Event::kRowsMax) {
+    rendering.rendered = co_await render_in_parallel(rendering.delivery, priority);
+  } else {
+    rendering.rendered = co_await offload_stoppable(
+        runtime_, priority, [view = view_, filter = filter_, delivery = rendering.delivery] {
+          return render(*view, filter, delivery);
+        });
+  }
 }
 
 Task<Rendered> Renderer::render_in_parallel(Delivery delivery, Priority priority) {

@@ -30,7 +30,8 @@ class Renderer : public std::enable_shared_from_this<Renderer> {
     Signal done;
     bool is_done = false;
     Rendered rendered;
-    Result<SharedSpool> spool;
+    SharedSpool spool;
+    std::optional<Error> failure;
   };
 
   struct Kept {
@@ -41,6 +42,7 @@ class Renderer : public std::enable_shared_from_this<Renderer> {
 
   Task<std::shared_ptr<Rendering>> rendering_of(Delivery delivery, Priority priority);
   Task<> run(std::shared_ptr<Rendering> rendering, Priority priority);
+  Task<> fill(Rendering& rendering, Priority priority);
   Task<Rendered> render_in_parallel(Delivery delivery, Priority priority);
   void count(const std::shared_ptr<Rendering>& rendering);
 

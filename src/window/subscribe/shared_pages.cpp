@@ -1,5 +1,7 @@
 #include "window/subscribe/shared_pages.h"
 
+#include "base/bugs.h"
+
 namespace millrace::window {
 
 SharedPages::SharedPages(const Context& context, SharedView view, SharedWindowVersion window_version,
@@ -56,7 +58,8 @@ Task<> SharedPages::read() {
       charge_.set(bytes += some->memory_bytes());
       changed_.notify();
     }
-  } catch (const Error& error) {
+  } catch (const std::exception& thrown) {
+    const Error error = as_error(context_.runtime, thrown);
     error_ = error;
     changed_.notify();
   }

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 
+#include "base/bugs.h"
 #include "window/subscribe/purge.h"
 #include "window/subscribe/view_subscription.h"
 
@@ -33,7 +34,7 @@ class Subscriber final : public Subscription {
   std::shared_ptr<void> place_;  // In `all`.
   Outbox outbox_;
   std::map<uint32_t, ViewSubscription> views_;  // By id.
-  TaskScope tasks_;
+  GuardedScope tasks_{runtime_, [this](const Error& error) { outbox_.fail(error); }};
 };
 
 }  // namespace millrace::window

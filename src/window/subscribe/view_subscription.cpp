@@ -63,6 +63,7 @@ Task<> ViewSubscription::run() {
         if (SharedView successor = context_.views.successor_of(*view_))
           co_await move_to(std::move(successor));
         if (stage_ == Stage::kStarting) co_await start();
+        if (channel_->failure()) throw Error(*channel_->failure());
         if (stage_ == Stage::kFollowing && lacks_loss()) co_await stop_following(Stage::kMending);
         if (stage_ == Stage::kMending) {
           co_await mend();
