@@ -157,7 +157,7 @@ class Node:
     def assert_no_bug(self) -> None:
         """Fails if it has logged one that it survived."""
         lines = self.log.read_text(errors="replace").splitlines() if self.log.exists() else []
-        bugs = [line for line in lines if "internal error in " in line or "survived a broken invariant" in line]
+        bugs = [line for line in lines if "internal error in " in line or "survived a broken" in line]
         assert not bugs, bugs[0]
 
     def kill(self) -> None:

@@ -30,14 +30,17 @@ const Lines kFirst{std::string("CREATE TABLE t") + kTable, std::string("CREATE T
                    std::string("CREATE TABLE q") + kDimension,
                    view_of("v", "id, sum(kw * cents)::numeric(12,3) AS x", records("t", "p"))};
 
+constexpr const char* kWithoutKey =
+    "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT window_start, max(id) AS id, sum(kw)::numeric(12,3) AS "
+    "x "
+    "FROM TUMBLE(t, ts, '1 hour') GROUP BY 1";
+
 const Lines kChanges{
     view_of("v", "id, sum(kw * cents)::numeric(12,3) AS x", records("t", "q")),
     view_of("v", "id, avg(kw * cents)::numeric(12,3) AS x", records("t", "p")),
     view_of("v", "id, max(kw * cents)::numeric(12,3) AS x", records("t", "p")),
     view_of("v", "id, sum(kw * cents)::numeric(12,3) AS x", records("t", "p"), ", site"),
-    "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT window_start, max(id) AS id, sum(kw)::numeric(12,3) AS "
-    "x "
-    "FROM TUMBLE(t, ts, '1 hour') GROUP BY 1",
+    kWithoutKey,
     view_of("v WITH (revise_every = '7 seconds')", "id, sum(kw * cents)::numeric(12,3) AS x",
             records("t", "p")),
     view_of("above", "id, sum(x) AS x", "TUMBLE(v, window_start, '1 day')"),
@@ -171,6 +174,7 @@ TEST_P(SerialOrder, TransactionsSideBySideLeaveWhatTheyWouldInSomeOrder) {
   for (int round = 0; round < 40; ++round) {
     start_anew();
     std::vector<Lines> drafts;
+    drafts.reserve(sessions.size());
     for (Session* session : sessions)
       drafts.push_back(draft(*session, some_of(kChanges, 1 + random.below(2))));
     // Some commits are on their way at once, so that only the catalog's replicas see both.
@@ -192,6 +196,7 @@ TEST_P(SerialOrder, TransactionsSideBySideLeaveWhatTheyWouldInSomeOrder) {
     bool is_serial = false;
     do {
       std::vector<Lines> serial;
+      serial.reserve(order.size());
       for (const size_t i : order) serial.push_back(committed[i]);
       is_serial = outcome_of_serial(serial) == outcome;
     } while (!is_serial && std::ranges::next_permutation(order).found);
