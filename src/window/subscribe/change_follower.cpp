@@ -350,14 +350,12 @@ void ChangeFollower::leave_waiting(Restatement& restatement) const {
     for (EndSet& ends : std::views::values(changed)) ends = ends.without(only_announced);
   }
   changed[followed()].merge(std::exchange(restatement.to_read, {}));
-  EndSet lately_sent;
-  for (const auto& [sent_at, ends] : sent_whole_) lately_sent.add_windows(ends, view_->windows);
   // A window that was read for a hidden change would stand out if it came later than the rest of its day.
   EndSet lately_told;
   for (const auto& [told_at, ends] : told_whole_) {
     if (context_.runtime.now() - told_at < kWholePeriod) lately_told.add_windows(ends, view_->windows);
   }
-  lately_sent = lately_sent.without(restatement.covering.without(lately_told));
+  const EndSet lately_sent = sent_lately().without(restatement.covering.without(lately_told));
   for (const auto& [had, all] : changed) {
     for (TimeRange ends : all.ranges()) {
       while (!is_empty(ends)) {
@@ -378,15 +376,19 @@ Instant ChangeFollower::next_due(const EndSet& ends) const {
   return Instant::max();
 }
 
+// When the first of the waiting windows may come.
 Instant ChangeFollower::next_due() const {
-  Instant due = Instant::max();
-  for (const auto& [had, ends] : waiting_) {
-    const Instant own = next_due(ends);
-    // Their periods have passed in a round that was given up.
-    if (own == Instant::max()) return Instant::min();
-    due = std::min(due, own);
-  }
-  return due;
+  const EndSet waiting = all_waiting();
+  // A round that was given up leaves windows that nothing holds back, beside those that it has just sent.
+  const EndSet free = waiting.without(sent_lately());
+  const auto holds_a_window = [this](TimeRange ends) { return !is_empty(view_->windows.trimmed(ends)); };
+  return std::ranges::any_of(free.ranges(), holds_a_window) ? Instant::min() : next_due(waiting);
+}
+
+EndSet ChangeFollower::sent_lately() const {
+  EndSet all;
+  for (const auto& [sent_at, ends] : sent_whole_) all.add_windows(ends, view_->windows);
+  return all;
 }
 
 // In the order of the windows' ends, so that the cursor can say how far it has come.

@@ -85,6 +85,7 @@ class ChangeFollower {
   void leave_waiting(Restatement& restatement) const;
   Instant next_due(const EndSet& ends) const;
   Instant next_due() const;
+  EndSet sent_lately() const;
   Task<> send(Restatement restatement);
   Task<> send_rows_before(Timestamp end, Restatement& restatement);
   Task<> send_read(EndSet runs, uint32_t number);

@@ -307,6 +307,26 @@ TEST_F(UnderAPolicyOnCounts, AWindowThatIsOvertakenWhileItIsSentComesWithAllOfIt
   EXPECT_THAT(ends_of_news(view), ElementsAre(10, 20, 30, 40, 50, 60));
 }
 
+TEST_F(UnderAPolicyOnCounts, TheRestOfAnOvertakenRoundDoesNotWaitForTheWindowsThatItHasSent) {
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  SubscribeRequest request{.before_change = [this](Timestamp end) -> Task<> {
+    if (end == kHour + 50s) co_await await_release();
+  }};
+  request.policies[view.def->id] = expr::call("<", {expr::column(1, expr::kBigint), expr::number("2")});
+  request.filters = request.policies;
+  follow_a_minute(view, Emit::kFinal, request);
+  write_late({{7, kHour + 1s}, {7, kHour + 41s}}, 3s);
+  ASSERT_THAT(ends_of_news(view), ElementsAre(10, 50));
+  is_held = true;
+  write_late({{8, kHour + 1s}, {8, kHour + 41s}}, 0s);
+  ASSERT_TRUE(world->run_until([&] { return !told[view.def->id].changed.empty(); }, 1min));
+  ASSERT_THAT(ends_of_news(view), ElementsAre(10));
+  is_held = false;
+  world->run_for(3s);
+  EXPECT_THAT(ends_of_news(view), testing::Contains(50));
+  EXPECT_EQ(told[view.def->id].windows[kHour + 50s].rows.size(), 5);
+}
+
 TEST_P(UnderAPolicy, AWindowThatIsOvertakenWhileItIsSentComesOnlyForVisibleChanges) {
   const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
   request.policies[view.def->id] = expr::call("=", {expr::column(0, col("meter").type), expr::number("1")});
