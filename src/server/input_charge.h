@@ -13,6 +13,7 @@ enum class InputKind : uint8_t {
   kMessage,  // Heads, statements, parse trees and replies. Those of over 1 MiB have their own share.
   kLongRecord,
   kCompressionWindow,
+  kParquet,
 };
 
 // Some bytes of a share, for as long as this lives. A few kilobytes are never refused, nor is a charge that

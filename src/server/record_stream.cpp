@@ -75,6 +75,7 @@ size_t RecordStream::piece_bytes() const {
 Task<> RecordStream::make_room() {
   constexpr size_t kCopies = 4;
   co_await window_.wait_to_set(reader_->window_bytes(), on_wait_);
+  co_await parquet_.wait_to_set(reader_->parquet_bytes(), on_wait_);
   const size_t unfinished = reader_->unfinished_bytes();
   if (!long_record_ && unfinished > piece_bytes()) {
     long_record_ = std::make_shared<InputCharge>(runtime_, InputKind::kLongRecord);

@@ -60,6 +60,7 @@ class RecordStream {
   TakeTurn take_turn_;
   InputCharge::OnWait on_wait_;
   InputCharge window_{runtime_, InputKind::kCompressionWindow};
+  InputCharge parquet_{runtime_, InputKind::kParquet};
   std::shared_ptr<InputCharge> long_record_;  // While one that is longer than a piece is arriving.
   bool ended_ = false;
 };

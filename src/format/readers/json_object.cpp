@@ -217,7 +217,11 @@ void JsonObjectReader::read(std::string_view text) {
 }
 
 [[gnu::flatten]] void JsonObjectReader::read_object(std::string_view text) {
-  json::document document = parser_.iterate(text, text.size() + Buffer::kPadding);
+  // A parser keeps its largest index, which no upload is charged for. The record ends before the next call.
+  constexpr size_t kOwnParserBytesMax = size_t{16} << 10;
+  thread_local json::parser for_long_records;
+  json::parser& parser = text.size() > kOwnParserBytesMax ? for_long_records : parser_;
+  json::document document = parser.iterate(text, text.size() + Buffer::kPadding);
   Key* before = &start_;
   for (json::field field : document.get_object()) {
     const std::string_view rest(field.key().raw(), text.end());

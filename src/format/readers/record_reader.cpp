@@ -95,8 +95,16 @@ class RecordReader::Impl {
   bool holds_records() const { return parquet_ || awaits_checksum() || (held_ && !held_->empty()); }
   bool awaits_checksum() const { return input_.holds_input(); }
   size_t unfinished_bytes() const { return starved_ && !parquet_ ? rest().size() : 0; }
-  size_t window_bytes() const {
-    return input_.window_bytes() + cells_.remembered_bytes() + (parquet_ ? parquet_->memory_bytes() : 0);
+  size_t window_bytes() const { return input_.window_bytes() + cells_.remembered_bytes(); }
+
+  size_t parquet_bytes() const {
+    constexpr size_t kBytesPerFileByte = 8;  // A file of many fields is mostly footer.
+    if (!parquet_) return 0;
+    if (parquet_->is_open()) return parquet_->memory_bytes();
+    const uint64_t file_bytes = can_read_in_place() ? *options_.input_bytes
+                                : is_parquet_kept_  ? parquet_->kept_bytes()
+                                                    : 0;
+    return std::min(kBytesPerFileByte * file_bytes, options_.memory_bytes / 32);
   }
 
   bool has_much_to_do() const {
@@ -133,6 +141,8 @@ class RecordReader::Impl {
       text_ = {};
       taken_ = 0;
       parquet_->open({*options_.input_bytes, options_.read_again});
+    } else if (!parquet_->is_open() && is_parquet_kept_) {
+      parquet_->open_kept();
     } else if (!parquet_->is_open()) {
       if (rest().empty() && !last_ && !refill(text_bytes)) return std::nullopt;
       parquet_->keep(rest(), text_bytes);
@@ -141,7 +151,8 @@ class RecordReader::Impl {
       text_ = {};
       joined_ = {};
       taken_ = 0;
-      parquet_->open_kept();
+      is_parquet_kept_ = true;
+      return Records();  // So that the caller can make room before it is opened.
     }
     std::optional<Records> records = parquet_->next(text_bytes);
     return records ? unless_held(std::move(*records)) : release_last();
@@ -293,6 +304,7 @@ class RecordReader::Impl {
   std::optional<HeldRecords> held_;
   std::unique_ptr<Splitter> splitter_;
   std::optional<ParquetRecords> parquet_;  // In its place.
+  bool is_parquet_kept_ = false;           // All of it.
 };
 
 RecordReader::RecordReader(ReadOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}
@@ -303,6 +315,8 @@ void RecordReader::finish() { impl_->finish(); }
 std::optional<Records> RecordReader::next(size_t text_bytes) { return impl_->next(text_bytes); }
 size_t RecordReader::unfinished_bytes() const { return impl_->unfinished_bytes(); }
 size_t RecordReader::window_bytes() const { return impl_->window_bytes(); }
+
+size_t RecordReader::parquet_bytes() const { return impl_->parquet_bytes(); }
 bool RecordReader::has_all_input() const { return impl_->has_all_input(); }
 bool RecordReader::holds_records() const { return impl_->holds_records(); }
 bool RecordReader::awaits_checksum() const { return impl_->awaits_checksum(); }

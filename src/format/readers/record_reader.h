@@ -142,9 +142,11 @@ class RecordReader {
   bool has_much_to_do() const;
 
   // What it holds besides a step's text: the start of a record whose end has yet to come, and what it has to
-  // remember of earlier input, which is mostly the window of its compression, or the pages of Parquet.
+  // remember of earlier input, which is mostly the window of its compression.
   size_t unfinished_bytes() const;
   size_t window_bytes() const;
+  // What a Parquet file's footer and pages take. Before the step that opens it, what they probably will.
+  size_t parquet_bytes() const;
 
  private:
   class Impl;
