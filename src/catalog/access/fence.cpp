@@ -77,7 +77,7 @@ bool repeats_alteration(const Change& change, const TableDef& before, const Tabl
 }
 
 Error unfinished(const Error& cause) {
-  return {sqlstate::kUnavailable, "the change is made, and takes full effect once they are back: {}",
+  return {sqlstate::kUnavailable, "{}, and takes full effect once they are back: {}", kChangeIsMade,
           cause.message()};
 }
 

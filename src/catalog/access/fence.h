@@ -10,6 +10,9 @@
 
 namespace millrace::catalog {
 
+// The message of a kUnavailable begins so if the change has been committed all the same.
+inline constexpr std::string_view kChangeIsMade = "the change is made";
+
 // The state after a change from the catalog's log. A table's epoch rises if writes to it could mean something
 // else than before, if a user loses a right on it or on one of its views or may see other rows of them, or if
 // one of those is replaced, renamed or dropped, or a colocated dimension is dropped.

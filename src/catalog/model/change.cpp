@@ -16,6 +16,7 @@
 #include "catalog/model/relations.h"
 #include "catalog/model/roles.h"
 #include "catalog/model/room.h"
+#include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
 #include "catalog/model/single_sign_on.h"
 #include "catalog/model/source_rules.h"
@@ -36,6 +37,22 @@ void check_same_options(const State& state, const ReplaceView& replace) {
   const Views::Ptr old = state.views.find(replace.view.id);
   if (!replace.keeps_results || !old || fingerprint(*old) == replace.source_fingerprint) return;
   throw Error(sqlstate::kChangedMeanwhile, "\"{}\" was changed by another statement", old->name);
+}
+
+// A materialized view is computed from all rows, so no policy may hide any from whoever gives it its query.
+void check_sees_all_input(State& state, const std::string& user, const Step& step) {
+  const auto* create = std::get_if<CreateView>(&step);
+  const auto* replace = std::get_if<ReplaceView>(&step);
+  if (state.row_security.empty() || (create == nullptr && (replace == nullptr || replace->keeps_results)))
+    return;
+  const ViewDef& view = create != nullptr ? create->view : replace->view;
+  std::vector<uint32_t> inputs = view.source != 0 ? std::vector<uint32_t>() : view.dimensions;
+  inputs.push_back(view.source != 0 ? view.source : view.table);
+  for (const uint32_t input : inputs) {
+    if (!state.row_security.contains(input)) continue;
+    inherit_rights(state);  // An earlier step may have left the user's out.
+    if (is_restricted(state, user, input)) throw denied_by_policies(state.name_of(input).value_or(""));
+  }
 }
 
 // By the rules of layout 9, under which it does what it would do as a transaction of its own.
@@ -62,6 +79,7 @@ void apply_steps(State& state, Together together, uint32_t layout) {
     });
     add_oidc_role_for(state, step);
     if (layout >= 9) {
+      if (together.authority) check_sees_all_input(state, together.authority->actor.user, step);
       apply_in_turn(state, std::move(step));
     } else {
       std::visit([&](auto& held) { apply_change(state, std::move(held)); }, step);

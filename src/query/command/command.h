@@ -78,7 +78,10 @@ struct Session::State {
   // By this node's copy of the catalog.
   void renew_limits();
 
-  void check_login() const { login.check(*engine.catalog.state(), engine.runtime().wall_time()); }
+  void check_login() const {
+    if (ended_by) throw Error(*ended_by);
+    login.check(*engine.catalog.state(), engine.runtime().wall_time());
+  }
   catalog::Author author() const { return {login.user, login.incarnation.value_or(0)}; }
   // Throws if the block is aborted, unless `statement` may end that.
   void check_not_aborted(const Node& statement) const;
@@ -125,6 +128,7 @@ struct Session::State {
   SessionMemory memory{engine.runtime()};
   TemporaryTables temporary;
   TemporaryTables committed_temporary;  // Without the changes of the transaction.
+  std::optional<Error> ended_by;        // If nobody knows which of those two is right.
   std::map<std::string, KeptStatement> prepared;
   std::list<Rowset*> rowsets;  // All that exist, and so those of cursors and portals.
   std::map<std::string, std::shared_ptr<Cursor>> cursors;

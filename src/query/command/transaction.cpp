@@ -1,6 +1,7 @@
 // Transactions. Changes to the catalog and to reference tables wait in the session's draft until COMMIT.
 // Records are saved at once.
 #include "base/finalized.h"
+#include "catalog/access/fence.h"
 #include "catalog/access/tombstones.h"
 #include "catalog/model/single_sign_on.h"
 #include "query/bind/names.h"
@@ -229,7 +230,20 @@ void SessionState::undo_changes() {
 Task<> SessionState::commit() {
   TemporaryTables kept = std::exchange(temporary, committed_temporary);
   kept.apply_on_commit();
-  if (!draft.empty() || audit.awaits_commit()) co_await commit_draft();
+  try {
+    if (!draft.empty() || audit.awaits_commit()) co_await commit_draft();
+  } catch (const Error& error) {
+    // A commit is whole or absent, also as these tables tell it.
+    if (!error.is(sqlstate::kUnavailable) || kept == committed_temporary) throw;
+    if (error.message().starts_with(catalog::kChangeIsMade)) {
+      temporary = committed_temporary = kept;
+    } else {
+      ended_by = Error(code::kTerminated,
+                       "terminating connection, since a commit that changed its temporary tables may or may "
+                       "not have been made");
+    }
+    throw;
+  }
   temporary = committed_temporary = kept;
 }
 

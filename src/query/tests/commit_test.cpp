@@ -157,5 +157,35 @@ TEST_F(FenceTest, ATableThatIsDroppedLeavesTheOtherFencesRunning) {
   EXPECT_EQ(code_in(commit), "57P03");
 }
 
+class TemporaryCommitTest : public CommitTest {
+ protected:
+  TemporaryCommitTest() : CommitTest(6) {
+    run({"CREATE TABLE bills (a int)", "CREATE TEMPORARY TABLE todo AS SELECT 1 AS a"});
+  }
+
+  void move_row() { run({"BEGIN", "INSERT INTO bills TABLE todo", "DELETE FROM todo"}); }
+};
+
+TEST_F(TemporaryCommitTest, OneThatIsMadeThoughItFailsKeepsItsChangesToTemporaryTables) {
+  const std::string far = create_stream_elsewhere("t");
+  cluster.world.run_for(5s);
+  move_row();
+  run({"ALTER TABLE " + far + " ADD COLUMN c int"});
+  for (const Address& node : cluster[0].catalog.state()->tables.at(far)->partitions[0])
+    cluster.world.isolate(node);
+  EXPECT_THAT(cluster.sql("COMMIT").front(), testing::HasSubstr("57P03: the change is made"));
+  EXPECT_THAT(cluster.sql("SELECT (SELECT count(*) FROM bills), (SELECT count(*) FROM todo)"),
+              ElementsAre("1 | 0"));
+}
+
+TEST_F(TemporaryCommitTest, OneThatIsInDoubtEndsTheSession) {
+  move_row();
+  cluster.world.isolate(SqlCluster::address(0));
+  EXPECT_EQ(code_of("COMMIT"), "57P03");
+  cluster.world.heal();
+  cluster.world.run_for(10s);
+  EXPECT_EQ(code_of("TABLE todo"), "57P01");
+}
+
 }  // namespace
 }  // namespace millrace::query

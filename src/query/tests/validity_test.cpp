@@ -164,6 +164,19 @@ TEST_F(ValidityTest, ANewOwnerTakesAViewOverWhole) {
     EXPECT_EQ(code_of(fin, "TABLE " + view), "42501") << view;
 }
 
+TEST_F(ValidityTest, NoViewIsCommittedByAUserWhomAPolicyHasComeToRestrict) {
+  run({"CREATE USER tester PASSWORD 'a'", "CREATE USER ann PASSWORD 'b'", "GRANT read TO ann",
+       "ALTER VIEW v OWNER TO ann"});
+  Session ann(cluster[1].queries, cluster.login("ann"));
+  const std::string of_rows = "CREATE MATERIALIZED VIEW mine AS SELECT id, ts FROM t";
+  for (const auto& [statement, table] : {std::pair(of_rows, "t"), {view_with("max(cents)", "q"), "q"}}) {
+    run(ann, {"BEGIN", statement});
+    run({fmt::format("ALTER TABLE {} ENABLE ROW LEVEL SECURITY", table)});
+    EXPECT_EQ(code_of(ann, "COMMIT"), "42501") << statement;
+    run({fmt::format("ALTER TABLE {} DISABLE ROW LEVEL SECURITY", table)});
+  }
+}
+
 TEST_F(ValidityTest, APreparedInsertGoesByTheTableThatHasItsNameNow) {
   run({"CREATE TABLE c (id int, ts timestamptz, PRIMARY KEY (id, ts))",
        "PREPARE put AS INSERT INTO c VALUES ($1, $2)"});

@@ -1,5 +1,6 @@
 #include "window/definition/demands.h"
 
+#include "catalog/access/fence.h"
 #include "catalog/model/lakes.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
@@ -292,18 +293,16 @@ Task<bool> announce_views_or_fail(partition::Router& router, const catalog::Stat
                                   partition::TableId table) {
   const Result<> told = co_await tell_clock(router, state, table);
   if (told || !router.table(table)->options.retention) co_return told.has_value();
-  throw Error(sqlstate::kUnavailable,
-              "the change is made, but records may expire that the view needs, for as long as {}",
-              told.error().message());
+  throw Error(sqlstate::kUnavailable, "{}, but records may expire that the view needs, for as long as {}",
+              catalog::kChangeIsMade, told.error().message());
 }
 
 Task<bool> announce_options(partition::Router& router, const catalog::State& state,
                             partition::TableId table) {
   const Result<> told = co_await tell_clock(router, state, table);
   if (told) co_return true;
-  throw Error(sqlstate::kUnavailable,
-              "the change is made, but the watermark may move by the old options for as long as {}",
-              told.error().message());
+  throw Error(sqlstate::kUnavailable, "{}, but the watermark may move by the old options for as long as {}",
+              catalog::kChangeIsMade, told.error().message());
 }
 
 }  // namespace millrace::window
