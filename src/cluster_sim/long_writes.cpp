@@ -1,5 +1,6 @@
 #include "cluster_sim/long_writes.h"
 
+#include "cluster_sim/feeds.h"
 #include "cluster_sim/statements.h"
 #include "feed/transaction.h"
 #include "partition/clock/client.h"
@@ -8,13 +9,8 @@
 namespace millrace::simulation {
 namespace {
 
-// The clock forgets a sender that it has not heard for 30 s.
+// With a short feed_timeout, the clock forgets a sender that it has not heard for 30 s.
 constexpr Duration kJudgedFor = 25s;
-
-// Stated progress fails unless the clock has heard it, and with it all of this node's writes.
-Task<> report_writes(node::Node& node, partition::TablePtr table) {
-  co_await node.feeds.begin(table, "").finish({feed::Progress::Kind::kStated, Scenario::kBeforeAllWindows});
-}
 
 }  // namespace
 
@@ -44,41 +40,53 @@ Task<> LongWrites::write_slowly(size_t at, partition::TablePtr table) {
   sim::Machine& machine = stage_.nodes.machine(at);
   sim::Random& random = stage_.random;
   const Duration began = stage_.world.elapsed();
-  // A write whose rows are known is held only at those. Any other may go back to where the watermark was.
-  std::optional<Row> known;
-  if (random.chance(0.3)) known = offer(stage_.scenario.event_time(began) + random.between(0s, 2s));
+  const Duration lasts = random.between(100ms, random.chance(0.1) ? 10s : 1500ms);
+  // Its feed reports progress meanwhile, mostly through another node.
+  const std::string feed =
+      lasts < 2s && random.chance(0.3) ? Feeds::name(random.below(stage_.scenario.feeds)) : "";
+  const Timestamp ahead = stage_.scenario.event_time(began) + random.between(0s, 2s);
+  const std::optional<Row> known = random.chance(0.3) ? offer(ahead) : std::nullopt;
+
   std::optional<feed::Transaction> transaction;
-  if (!known && random.chance(0.5)) co_await transaction.emplace(node.feeds, table).announce();
-  std::optional<feed::Request> request;
-  if (!transaction) request.emplace(node.feeds.begin(table, ""));
+  if (feed.empty() && !known && random.chance(0.5))
+    co_await transaction.emplace(node.feeds, table).announce();
+  feed::Request request = node.feeds.begin(table, feed, {.authorise = [] {}});
+  request.gather();
+  if (transaction) transaction->note_begin(request);
   std::shared_ptr<void> expected;
   if (known) {
-    expected = request->expect(batch_of(*table, {&*known, 1}));
-    request->end_input();
+    expected = request.expect(batch_of(*table, {&*known, 1}));
+    request.end_input();
   }
-  const auto deferrals = [&] { return machine.runtime().metrics()["write_deferrals_total"].load(); };
-  const auto deferrals_before = deferrals();
-  co_await report_writes(node, table);
-  // A write that arrives during the watermark's turn runs only after it. A write of no rows waits for that.
-  if (known && deferrals() > deferrals_before) {
-    co_await request->write(batch_of(*table, std::span<const Row>()), 4s);
-    co_await report_writes(node, table);
+  // Its client learns that it runs by being told to go ahead, or from its first row. That may be of any time,
+  // and so make it look like a load of history.
+  if (const std::optional<Row> row =
+          !known && random.chance(0.5) ? offer(stage_.draw_event_time()) : std::nullopt) {
+    request.stop_gathering();
+    co_await send(at, request, *row);
+  } else {
+    co_await request.ask_to_begin();
   }
+  // While the clock is out of reach it begins unheard, and partitions speak for it. UnheardWriters tests
+  // that.
+  const bool was_heard = request.unheard().empty();
   const auto first = (co_await partition::read_clock(node.router, table->id)).marks.watermark;
-  co_await sleep(machine.runtime(), random.between(100ms, random.chance(0.1) ? 10s : 1500ms));
+  co_await sleep(machine.runtime(), lasts);
 
-  const Timestamp time = known ? known->key.time : first.value_or(Scenario::kFirstEventTime);
-  if (transaction) request.emplace(node.feeds.begin(table, "", {}, feed::Purpose::kResend));
+  // An unnamed write whose rows are not known may go back to where the watermark was.
+  const Timestamp time = known || !feed.empty() ? ahead : first.value_or(Scenario::kFirstEventTime);
   const partition::ClockState marks = (co_await partition::read_clock(node.router, table->id)).marks;
   if (!machine.running()) co_return;
-  if (first <= time && marks.watermark > time && stage_.world.elapsed() - began < kJudgedFor) {
+  if (was_heard && first <= time && marks.watermark > time && stage_.world.elapsed() - began < kJudgedFor) {
     ++stage_.counters["writes_passed"];
-    if (std::ranges::count(marks.missing_feeds({time, time + 1us}), partition::Holds::kWrites) == 0)
-      stage_.fail(fmt::format("the watermark passed a running write at {}, and did not name it", show(time)));
+    const std::string name = feed.empty() ? std::string(partition::Holds::kWrites) : feed;
+    if (std::ranges::count(marks.missing_feeds({time, time + 1us}), name) == 0)
+      stage_.fail(
+          fmt::format("the watermark passed a running write at {}, and did not name {}", show(time), name));
   }
   ++stage_.counters["long_writes"];
-  if (const std::optional<Row> row = known ? known : offer(time)) co_await send(at, *request, *row);
-  co_await request->finish({feed::Progress::Kind::kUnchanged});
+  if (const std::optional<Row> row = known ? known : offer(time)) co_await send(at, request, *row);
+  co_await request.finish({feed::Progress::Kind::kUnchanged});
   if (transaction) co_await transaction->commit();
 }
 

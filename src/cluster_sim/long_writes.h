@@ -1,5 +1,5 @@
-// Unnamed writes that last, on any node. Each may begin before the last has ended, as transactions do on a
-// busy table. The watermark must pass none of them without naming it.
+// Writes that last, on any node: streams, transactions and writes of known rows, with and without a feed.
+// Each may begin before the last has ended. The watermark must pass none of them without naming it.
 #pragma once
 
 #include "cluster_sim/errands.h"

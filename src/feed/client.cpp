@@ -69,8 +69,24 @@ void Request::gather() {
 }
 
 std::shared_ptr<void> Request::expect(const Batch& records) {
-  if (!number_ || records.rows == 0 || !reporter_->feed().empty()) return nullptr;
+  if (!number_ || records.rows == 0) return nullptr;
   return reporter_->expect(*number_, records.columns[table_->event_time]);
+}
+
+std::shared_ptr<void> Request::expect(TimeRange times) {
+  return number_ ? reporter_->expect(*number_, times) : nullptr;
+}
+
+Task<> Request::announce() {
+  if (number_) co_await reporter_->announce(*number_);
+}
+
+partition::UnheardWrites Request::unheard() const {
+  return number_ ? reporter_->unheard(*number_) : partition::UnheardWrites();
+}
+
+Task<> Request::ask_to_begin() {
+  if (number_) co_await reporter_->ask_to_begin(*number_);
 }
 
 void Request::end_input() {
@@ -117,16 +133,19 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   const auto times = aside_as ? std::span<const int64_t>() : event_times.as<int64_t>();
   const std::shared_ptr<void> writing = number_ ? reporter->note_write(*number_) : nullptr;
   if (number_) keep_hold(rows.rows);
-  if (number_ && !times.empty() && !table_->options.allowed_lateness)
-    reporter->note_typical(*number_, typical_.emplace(typical_of(times)));
+  if (number_ && !times.empty() && !table_->options.allowed_lateness) {
+    const partition::TimeSample typical{.points = {{typical_of(times), static_cast<double>(times.size())}}};
+    reporter->note_typical(*number_, typical);
+    if (tell_transaction_) tell_transaction_(typical);
+  }
   ++writes_unfinished_;
-  if (number_) co_await reporter->announce(*number_);
+  if (number_) co_await reporter->announce_rows(*number_, times);
   std::vector<Outcome> outcomes =
       co_await sender_.send({.feeds = {{reporter->feed()}},
                              .rows = std::move(rows),
                              .aside_as = aside_as,
                              .spellings = std::move(spellings),
-                             .unheard = number_ ? reporter->unheard() : partition::UnheardWrites()},
+                             .unheard = number_ ? reporter->unheard(*number_) : partition::UnheardWrites()},
                             deadline, origin);
   --writes_unfinished_;
   tally_.add(outcomes);
@@ -186,9 +205,21 @@ std::shared_ptr<ProgressReporter> Client::reporter_of(partition::TableId table, 
                     [](const auto& known) { return known.second.use_count() == 1 && known.second->idle(); });
       sweep_at_ = 2 * reporters_.size() + 64;
     }
-    reporters_[key] = std::make_shared<ProgressReporter>(router_, table, feed);
+    reporters_[key] = std::make_shared<ProgressReporter>(router_, table, feed, node_);
   }
   return reporters_[key];
+}
+
+std::shared_ptr<void> Client::answer_clocks() {
+  using partition::AskAfterWrites;
+  node_ = router_.rpc().self();
+  return router_.rpc().serve<AskAfterWrites>(
+      [this](Caller /*caller*/, AskAfterWrites question) -> Task<AskAfterWrites::Reply> {
+        for (const auto& reporter : std::views::values(reporters_)) {
+          if (!reporter->idle()) question.senders.erase(reporter->sender());
+        }
+        co_return std::move(question.senders);
+      });
 }
 
 Task<> Client::leave() {

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "feed/sender.h"
+#include "partition/clock/sample.h"
 
 namespace millrace::feed {
 
@@ -25,6 +26,9 @@ struct Progress {
   Kind kind = Kind::kFromRecords;
   Timestamp time;
   std::optional<Instant> as_of;  // For kNow, if the request may have arrived before it began.
+
+  // For kStated: the sender only presumes that nothing older will come, so finals name the feed.
+  bool is_presumed = false;
 
   bool is_stated() const { return kind == Kind::kStated || kind == Kind::kNow; }
 };
@@ -78,14 +82,24 @@ class Request {
   // known, it holds only at the earliest, so that a busy table's watermark keeps moving. To get that, call
   // gather() at once, expect() before each write, and end_input() after the last expect().
   //
-  // Has an unnamed request's writes wait a moment for end_input().
+  // Has the writes wait a moment for end_input(), unless they are those of a named feed's own process.
   void gather();
   // The records will be written, and have no outcome while the result lives.
   [[nodiscard]] std::shared_ptr<void> expect(const Batch& records);
+  // The same for records that may have any of these times.
+  [[nodiscard]] std::shared_ptr<void> expect(TimeRange times);
   // No record will be written but those that are expected.
   void end_input();
   // Lets the writes begin although input remains. Call it before waiting for one of them.
   void stop_gathering();
+
+  // Nothing may show that a request has begun before the table's clock knows of it. write() sees to that.
+  //
+  // Call before changing records in another way, and send unheard() with the changes.
+  Task<> announce();
+  partition::UnheardWrites unheard() const;
+  // Call before telling a client to go ahead. On a busy table it may take a second: see partition::Holds.
+  Task<> ask_to_begin();
 
   // Gives each row's outcome. `records` has the columns of table(), in order. Writes may run side by side.
   // Rows are kUnacknowledged if their partition did not answer within `patience`. Throws, before sending
@@ -137,7 +151,8 @@ class Request {
   Tally tally_;
   bool is_of_node_;
   Timestamp earliest_change_ = kEndOfTime;
-  std::optional<Timestamp> typical_;  // Of its latest write.
+  // Tells its transaction, if that is still open, where in time a write is.
+  std::function<void(const partition::TimeSample&)> tell_transaction_;
   bool is_stream_ = false;
   size_t writes_unfinished_ = 0;  // Those that threw or were cancelled stay counted.
 };
@@ -159,12 +174,16 @@ class Client {
   // only as long as it takes their senders to begin again elsewhere.
   Task<> leave();
 
+  // For a node, before its first request. While the result lives, clocks can ask after its writes.
+  [[nodiscard]] std::shared_ptr<void> answer_clocks();
+
  private:
   std::shared_ptr<ProgressReporter> reporter_of(partition::TableId table, const std::string& feed);
 
   partition::Router& router_;
   std::map<std::pair<partition::TableId, std::string>, std::shared_ptr<ProgressReporter>> reporters_;
   size_t sweep_at_ = 64;
+  Address node_;
 };
 
 }  // namespace millrace::feed

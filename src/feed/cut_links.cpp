@@ -20,6 +20,34 @@ Task<Receipt> pass_on(partition::Router& router, Caller /*caller*/, PassOnReport
 
 }  // namespace
 
+// Asking about the replicas has them probed together. Otherwise each would take its own second to fail.
+Task<Receipt> report_directly(partition::Router& router, partition::TableId table, Duration patience,
+                              std::function<partition::ReportFeed()> make_request) {
+  Runtime& runtime = router.runtime();
+  const partition::TablePtr known = router.table(table);
+  const Future<Result<Receipt>> answer(runtime);
+  const auto are_all_silent = [&] {
+    const auto is_silent = [&](const Address& node) {
+      return router.rpc().suspects(node) && !router.rpc().can_reach(node);
+    };
+    return std::ranges::count_if(known->clock, is_silent) == std::ssize(known->clock);
+  };
+  const Timer probing = runtime.after(kPatience, are_all_silent);
+  const Timer giving_up = runtime.after(patience, [&] {
+    if (are_all_silent()) answer.set(Receipt());
+  });
+  const auto ask = [&]() -> Task<> {
+    try {
+      answer.set(co_await ask_clock(router, table, patience, make_request));
+    } catch (const Error& error) {
+      answer.set(std::unexpected(error));
+    }
+  };
+  TaskScope asking;
+  asking.spawn(ask());
+  co_return or_throw(co_await answer);
+}
+
 Task<Receipt> report_through_nodes(partition::Router& router, partition::ReportFeed report) {
   Rpc& rpc = router.rpc();
   const partition::TablePtr table = router.table(report.table);

@@ -16,6 +16,11 @@ struct PassOnReport {
   Permission permission() const { return report.permission(); }
 };
 
+// As ask_clock(), but it waits no longer than `patience` for replicas that are all silent.
+Task<std::optional<partition::ReportReceipt>> report_directly(
+    partition::Router& router, partition::TableId table, Duration patience,
+    std::function<partition::ReportFeed()> make_request);
+
 // Asks a few nodes of the table. Nothing if none of them gets an answer either, as when the clock is down.
 Task<std::optional<partition::ReportReceipt>> report_through_nodes(partition::Router& router,
                                                                    partition::ReportFeed report);

@@ -34,7 +34,8 @@ Task<Edited> edit(partition::Router& router, partition::TablePtr table, Edits ed
                                              {.feeds = {{""}},
                                               .rows = edits.expected,
                                               .epoch = edits.epoch,
-                                              .replacements = std::move(replacements)},
+                                              .replacements = std::move(replacements),
+                                              .unheard = std::move(edits.unheard)},
                                              deadline, Route::kDirect);
 
   const std::vector<partition::PartitionId> partitions = partitions_of(*table, edits.expected, false);

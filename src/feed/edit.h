@@ -2,6 +2,7 @@
 #pragma once
 
 #include "partition/routing/router.h"
+#include "partition/routing/unheard_write.h"
 
 namespace millrace::feed {
 
@@ -10,7 +11,8 @@ struct Edits {
   // One for each, with the same key. Without them the records are deleted.
   std::optional<Batch> replacements;
   std::optional<partition::Epoch>
-      epoch;  // Under which the records were read, and the user's right was checked.
+      epoch;                         // Under which the records were read, and the user's right was checked.
+  partition::UnheardWrites unheard;  // See Request::announce().
 };
 
 enum class EditOutcome : uint8_t {

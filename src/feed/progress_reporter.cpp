@@ -21,11 +21,11 @@ constexpr Duration kReportPeriod = 250ms;
 // A report costs the cluster as much as several hundred records. The clock's median goes back this far.
 constexpr Duration kSteadyAfter = 1s;
 constexpr double kSteadyRecordsMin = 64;  // In a request, so that its median means something.
-// A named feed that the clock has heard open this recently need not be announced again before a write.
-constexpr Duration kOpenLifetime = 1s;
+// A sender whose requests are closer together is busy. The clock waits much longer for one that falls silent.
+constexpr Duration kBusyGap = 1s;
 // A request that begins later than this after its arrival does not undo a close that came in between.
 constexpr Duration kDelayMax = 1s;
-// An unnamed request whose input takes longer than this to come is a stream.
+// A request whose input takes longer than this to come is a stream.
 constexpr Duration kGatherTime = kReportPeriod;
 constexpr Duration kDeferralPause = 20ms;
 constexpr Duration kWatermarkLifetime = 1s;
@@ -43,17 +43,19 @@ Result<> verdict_on(std::optional<Timestamp> stated, const Result<ReportReceipt>
 
 }  // namespace
 
-ProgressReporter::ProgressReporter(partition::Router& router, partition::TableId table, std::string feed)
+ProgressReporter::ProgressReporter(partition::Router& router, partition::TableId table, std::string feed,
+                                   Address node)
     : router_(router),
       runtime_(router.runtime()),
       table_(table),
+      node_(std::move(node)),
       next_{.feed = std::move(feed), .sender = runtime_.random()},
       wanted_(runtime_) {}
 
 uint64_t ProgressReporter::begin(std::optional<Instant> arrived_at) {
   const Instant arrival = arrived_at.value_or(runtime_.now());
-  const bool known_open = named() && opened_at_ && runtime_.now() - *opened_at_ < kOpenLifetime;
-  accounts_[++last_number_] = {.began_at = runtime_.now(), .began_after = watched_, .announced = known_open};
+  if (accounts_.empty()) follows_another_ = runtime_.now() < idle_since_ + kBusyGap;
+  accounts_[++last_number_] = {.began_at = runtime_.now(), .began_after = watched_};
   next_.opens = true;
   last_began_at_ = std::max(last_began_at_, runtime_.now() - arrival < kDelayMax ? runtime_.now() : arrival);
   wake();
@@ -62,8 +64,8 @@ uint64_t ProgressReporter::begin(std::optional<Instant> arrived_at) {
 
 void ProgressReporter::gather(uint64_t request, bool is_of_node) {
   Account& account = accounts_.at(request);
-  account.awaits_client = is_of_node;
-  if (!named()) account.gathered = std::make_shared<Signal>(runtime_);
+  account.is_for_client = is_of_node;
+  if (!named() || is_of_node) account.gathered = std::make_shared<Signal>(runtime_);
 }
 
 void ProgressReporter::end_input(uint64_t request) {
@@ -81,40 +83,60 @@ Task<> ProgressReporter::announce(uint64_t request) {
     co_await gathered->wait_until(accounts_.at(request).began_at + kGatherTime);
     stop_gathering(request);
   }
-  while (!accounts_.at(request).announced) {
-    report_now();
-    if (!clock_reachable_) break;
-    const Future<Result<>> heard(runtime_);
-    add_waiter({heard});
-    std::erase_if(announcements_, [](const auto& other) { return other.ready(); });
-    announcements_.push_back(heard);
-    const Result<> verdict = co_await heard;
-    if (!verdict && !verdict.error().is(sqlstate::kUnavailable)) throw Error(verdict.error());
-    if (!verdict || !deferred_.contains(request)) break;
-    co_await sleep(runtime_, kDeferralPause);
+  if (Account& account = accounts_.at(request); named() && !account.is_for_client && !account.is_heard) {
+    wants_standing_ |= follows_another_ || accounts_.size() > 1;
+    account.is_heard = runtime_.now() < standing_.until;
+    if (account.is_heard) account.covered_by = standing_.number;
   }
-  accounts_.at(request).announced = true;
+  while (!accounts_.at(request).is_heard && co_await tell_clock()) {
+    if (deferred_.contains(request)) {
+      co_await sleep(runtime_, kDeferralPause);
+    } else {
+      accounts_.at(request).is_heard = true;
+    }
+  }
+  accounts_.at(request).has_begun = true;
 }
 
-Task<> ProgressReporter::announce_transaction(uint64_t hold) {
-  accounts_.at(hold).is_transaction = true;
-  return announce(hold);
+Task<bool> ProgressReporter::tell_clock() {
+  report_now();
+  if (!clock_reachable_) co_return false;
+  const Future<Result<>> heard(runtime_);
+  add_waiter({heard});
+  std::erase_if(announcements_, [](const auto& other) { return other.ready(); });
+  announcements_.push_back(heard);
+  const Result<> verdict = co_await heard;
+  if (!verdict && !verdict.error().is(sqlstate::kUnavailable)) throw Error(verdict.error());
+  co_return verdict.has_value();
 }
 
-partition::UnheardWrites ProgressReporter::unheard() const {
-  if (clock_reachable_ || !is_finalized()) return {};
-  return {{feed(), next_.sender, runtime_.now() - created_at_}};
+Task<> ProgressReporter::ask_to_begin(uint64_t request) {
+  accounts_.at(request).has_asked_to_begin = true;
+  stop_gathering(request);
+  return announce(request);
+}
+
+Task<> ProgressReporter::announce_rows(uint64_t request, std::span<const int64_t> event_times) {
+  co_await announce(request);
+  if (!live_from_ || event_times.empty() || timestamp(std::ranges::max(event_times)) < *live_from_) co_return;
+  next_.has_live_rows = true;
+  co_await tell_clock();
+}
+
+partition::UnheardWrites ProgressReporter::unheard(uint64_t request) const {
+  const Account& account = accounts_.at(request);
+  if ((account.is_heard && clock_reachable_) || !is_finalized()) return {};
+  const bool is_feeds_own = named() && !account.is_for_client;
+  return {{feed(), next_.sender, runtime_.now() - created_at_, kEndOfTime, is_feeds_own ? "" : node_}};
+}
+
+bool ProgressReporter::is_busy() const {
+  return follows_another_ && !leaving_ && (!accounts_.empty() || runtime_.now() < idle_since_ + kBusyGap);
 }
 
 void ProgressReporter::note_statement(uint64_t request, bool is_first) {
   accounts_.at(request).is_statement = true;
-  accounts_.at(request).announced = is_first;
-}
-
-void ProgressReporter::note_typical(uint64_t request, Timestamp time) {
-  Account& account = accounts_.at(request);
-  if (!account.first_typical) account.first_typical = time;
-  account.typical = std::max(time, *account.first_typical);
+  accounts_.at(request).is_heard = is_first && clock_reachable_;
 }
 
 std::shared_ptr<void> ProgressReporter::note_write(uint64_t request) {
@@ -136,12 +158,7 @@ std::shared_ptr<void> ProgressReporter::note_write(uint64_t request) {
 // of a feed that replays its past.
 void ProgressReporter::note_outcomes(uint64_t request, std::span<const int64_t> event_times,
                                      std::span<const Outcome> outcomes) {
-  Account& account = accounts_.at(request);
-  // Once a client has seen these records, it may rely on the clock's knowing that more are to come.
-  if (named() && account.awaits_client && !account.has_all_input && account.times.empty() &&
-      !is_streaming() && !is_steady())
-    report_now();
-  partition::TimeSample& sample = account.times;
+  partition::TimeSample& sample = accounts_.at(request).times;
   if (std::ranges::count(outcomes, Outcome::kFuture) == 0) return sample.add(event_times);
   std::vector<int64_t> credible;
   for (size_t row = 0; row < outcomes.size(); ++row) {
@@ -188,17 +205,20 @@ std::pair<Future<bool>, Future<Result<>>> ProgressReporter::end(uint64_t request
   accounts_.at(request).counts = counts;
   accounts_.at(request).heard = heard;
   next_.active = true;
+  idle_since_ = runtime_.now();
   release_finished();
   return {counts, heard};
 }
 
 Task<> ProgressReporter::finish(uint64_t request, Progress progress) {
   const bool is_within_step = note_step(accounts_.at(request).times);
+  // Its client may close the feed next, and finals would name a stream that still seemed to be running.
+  const bool may_wait = (is_within_step || is_streaming()) && !accounts_.at(request).was_stream;
   const auto [counts, heard] = end(request, progress);
   // A sender that states its progress may have nothing more to send, so it is told if that was not recorded.
   const bool stated = progress.is_stated();
   if (!stated && !counts.ready()) co_return;  // It is reported when those before it end.
-  if (!stated && (is_within_step || is_streaming())) co_return;
+  if (!stated && may_wait) co_return;
   const Timer timer =
       stated ? runtime_.after(kWaitForStatedProgress, [counts] { counts.set(false); }) : nullptr;
   if (!co_await counts && stated) {
@@ -232,6 +252,8 @@ bool ProgressReporter::is_steady() const {
 }
 
 void ProgressReporter::abandon(uint64_t request) {
+  if (const auto standing = accounts_.at(request).covered_by) next_.failed.insert(*standing);
+  idle_since_ = runtime_.now();
   auto later = accounts_.erase(accounts_.find(request));
   for (; named() && later != accounts_.end(); ++later) later->second.overtakes = true;
   release_finished();
@@ -242,7 +264,8 @@ void ProgressReporter::abandon(uint64_t request) {
 
 Task<> ProgressReporter::leave() {
   leaving_ = true;
-  if (accounts_.empty()) co_return;
+  standing_ = next_standing_ = {};
+  if (accounts_.empty() && !holding_) co_return;
   const Future<Result<>> heard(runtime_);
   add_waiter({heard});
   std::ignore = co_await report_soon(heard, kWaitToLeave);
@@ -286,6 +309,7 @@ void ProgressReporter::release(Account& account) {
   }
   if (!account.times.empty()) next_.event_time = std::max(next_.event_time, {account.times.median()});
   if (is_stated) next_.stated.insert(progress.time);
+  if (progress.is_presumed) next_.incomplete_through = std::max(next_.incomplete_through, {progress.time});
   if (progress.kind == Progress::Kind::kNow)
     caught_up_at_ = std::max(caught_up_at_, {progress.as_of.value_or(account.began_at)});
 }
@@ -336,18 +360,20 @@ Task<> ProgressReporter::keep_reporting() {
       report.repeats = true;
     }
     holding_ = false;
-    const bool durable =
-        report.repeats || !report.stated.empty() || caught_up_at_ || leaving_ || report.incomplete_through;
+    const bool durable = report.repeats || !report.stated.empty() || caught_up_at_ || leaving_ ||
+                         report.incomplete_through || report.has_live_rows;
+    if (std::exchange(wants_standing_, false) && !leaving_)
+      next_standing_ = {++last_number_, runtime_.now() + kBusyGap};
 
     const Result<ReportReceipt> receipt =
         co_await deliver(report, std::exchange(caught_up_at_, std::nullopt), durable);
     if (!receipt) next_.incomplete_through = std::max(next_.incomplete_through, report.incomplete_through);
-    if (receipt && report.opens) opened_at_ = runtime_.now();
+    if (!receipt) next_.has_live_rows |= report.has_live_rows;
+    if (receipt) live_from_ = receipt->live_from;
+    if (const Standing next = std::exchange(next_standing_, {}); receipt && next.number != 0)
+      standing_ = next;
     deferred_ = receipt ? receipt->deferred : std::set<uint64_t>();
-    for (const uint64_t request : deferred_) {
-      if (accounts_.contains(request) && !accounts_.at(request).is_transaction)
-        ++runtime_.metrics()["write_deferrals_total"];
-    }
+    if (!deferred_.empty()) runtime_.metrics()["write_deferrals_total"] += std::ssize(deferred_);
     if (receipt && receipt->watermark) watermark_ = *receipt->watermark;
     if (!receipt || receipt->committed) {
       uncommitted.reset();
@@ -381,24 +407,47 @@ void ProgressReporter::describe_requests(FeedReport& report) {
       if (!span) continue;
       report.earliest[number] = span->begin;
       report.typical[number] = span->end - 1us;
-    } else if (account.typical && !account.is_passed) {
-      report.typical[number] = *account.typical;
+    } else if (!account.typical.empty() && !account.is_passed) {
+      report.typical[number] = account.typical.median();
     }
-    // A stream cannot wait, because its client has been told to begin.
+    // A stream that has not asked cannot wait, because its client has begun.
     const bool can_wait =
-        account.is_transaction || (!named() && account.has_all_input && !account.is_statement);
-    if (can_wait && !account.announced) report.waiting.insert(number);
+        !named() && !account.is_statement && (account.has_asked_to_begin || account.has_all_input);
+    if (can_wait && !account.has_begun) report.waiting.insert(number);
     if (named()) {
       if (account.progress) continue;  // It only waits for those before it.
       report.renewed_ago[number] = account.writes > 0 ? 0s : watched_ - account.wrote_after;
-      if (account.awaits_client && !account.has_all_input) report.streams.insert(number);
+      if (account.is_for_client && !account.has_all_input) {
+        report.streams.insert(number);
+        account.was_stream = true;
+      } else if (const std::optional<TimeRange> span = account.pending.span_from(watermark_)) {
+        report.ends[number] = span->end;
+      }
     } else if (account.renewed_at) {
       report.renewed_ago[number] = runtime_.now() - *account.renewed_at;
     }
     report.running.push_back(number);
     report.ages[number] = age_of(number);
   }
+  describe_standing(report);
   partition::layout_7::pack_waiting(report);
+}
+
+// Each is reported as one request, which is as old as the oldest that it covers, and as stalled as the least.
+void ProgressReporter::describe_standing(FeedReport& report) {
+  const auto describe = [&](uint64_t standing, Duration age, Duration renewed_ago) {
+    const auto [known, is_new] = report.renewed_ago.try_emplace(standing, renewed_ago);
+    if (is_new) report.running.push_back(standing);
+    known->second = std::min(known->second, renewed_ago);
+    report.ages[standing] = std::max(report.ages[standing], age);
+  };
+  for (const auto& [number, account] : accounts_) {
+    if (account.covered_by && !account.progress)
+      describe(*account.covered_by, age_of(number), report.renewed_ago.at(number));
+  }
+  for (const Standing& standing : {standing_, next_standing_}) {
+    if (runtime_.now() < standing.until) describe(standing.number, 0s, 0s);
+  }
 }
 
 // A clock that only this sender cannot reach goes on moving the watermark, and would pass its writes
@@ -410,7 +459,7 @@ Task<std::optional<ReportReceipt>> ProgressReporter::try_every_way(std::function
     if (receipt) co_return receipt;
   }
   is_cut_off_ = false;
-  receipt = co_await ask_clock(router_, table_, kWaitForClock, make_request);
+  receipt = co_await report_directly(router_, table_, kWaitForClock, make_request);
   if (receipt) co_return receipt;
   receipt = co_await report_through_nodes(router_, make_request());
   is_cut_off_ = receipt.has_value();
@@ -424,9 +473,12 @@ Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::op
     if (caught_up_at) request.report.caught_up_ago = runtime_.now() - *caught_up_at;
     request.report.opened_ago = runtime_.now() - last_began_at_;
     request.report.leaving = leaving_;
+    request.report.term = term_;
+    request.report.node = node_;
+    request.report.is_busy = is_busy();
     describe_requests(request.report);
     partition::note_senders_age(request.report, runtime_.now() - created_at_);
-    holding_ = !request.report.running.empty();
+    holding_ = !request.report.running.empty() || request.report.is_busy;
     return request;
   };
   try {
@@ -434,6 +486,8 @@ Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::op
       co_return ReportReceipt{.committed = true};  // It has no watermark.
     for (const Instant deadline = runtime_.now() + kDeliveryPatience; runtime_.now() < deadline;) {
       std::optional<ReportReceipt> receipt = co_await try_every_way(make_request);
+      // A receipt of an earlier layout has none.
+      if (receipt && receipt->term != 0 && std::exchange(term_, receipt->term) != receipt->term) continue;
       clock_reachable_ = receipt.has_value();
       if (!receipt) {
         for (const auto& heard : std::exchange(announcements_, {}))

@@ -9,10 +9,12 @@ namespace millrace::feed {
 
 class ProgressReporter {
  public:
-  ProgressReporter(partition::Router& router, partition::TableId table, std::string feed);
+  // `node` is as in FeedReport.
+  ProgressReporter(partition::Router& router, partition::TableId table, std::string feed, Address node);
 
   partition::Router& router() const { return router_; }
   const std::string& feed() const { return next_.feed; }
+  uint64_t sender() const { return next_.sender; }
   // Whether destroying it would lose nothing.
   bool idle() const { return tasks_.size() == 0; }
 
@@ -20,25 +22,31 @@ class ProgressReporter {
   uint64_t begin(std::optional<Instant> arrived_at);
   // These four are as in Request.
   void gather(uint64_t request, bool is_of_node);
-  [[nodiscard]] std::shared_ptr<void> expect(uint64_t request, Column event_times) {
-    return accounts_.at(request).pending.add(std::move(event_times));
+  [[nodiscard]] std::shared_ptr<void> expect(uint64_t request, auto times) {
+    Account& account = accounts_.at(request);
+    return named() && !account.is_for_client ? nullptr : account.pending.add(std::move(times));
   }
   void end_input(uint64_t request);
   void stop_gathering(uint64_t request);
   // Returns once the clock knows to wait for the request, or has answered neither this sender nor other
   // nodes. Records do not wait for a clock that may be down, and go with unheard() instead.
   Task<> announce(uint64_t request);
-  // The same for a transaction's hold, which may have to wait for the watermark to take its turn.
-  Task<> announce_transaction(uint64_t hold);
-  // What rows must tell their partitions if they are sent now. Empty while the clock answers.
-  partition::UnheardWrites unheard() const;
+  // The same before its client is told to go ahead, so it may have to wait for the watermark to take its
+  // turn.
+  Task<> ask_to_begin(uint64_t request);
+  // The same before it writes rows of these times.
+  Task<> announce_rows(uint64_t request, std::span<const int64_t> event_times);
+  // What its rows must tell their partitions if they are sent now. Empty while the clock hears of it.
+  partition::UnheardWrites unheard(uint64_t request) const;
   // Says that an unnamed request is a statement of a transaction. It never waits for a turn, since the turn
   // waits for the transaction. The first needs no announcement, as the transaction still holds everything.
   void note_statement(uint64_t request, bool is_first);
   // Keeps the feed and the request from being taken for silent while the result lives.
   [[nodiscard]] std::shared_ptr<void> note_write(uint64_t request);
-  // Says where in time the request's latest write is. See FeedReport::typical.
-  void note_typical(uint64_t request, Timestamp time);
+  // Says where in time some writes of the request are. See FeedReport::typical.
+  void note_typical(uint64_t request, const partition::TimeSample& writes) {
+    accounts_.at(request).typical.add(writes);
+  }
   // Says that the request has input which it cannot send yet, so that its hold's timeout begins again.
   void renew_hold(uint64_t request) { accounts_.at(request).renewed_at = runtime_.now(); }
   Duration age_of(uint64_t request) const { return runtime_.now() - accounts_.at(request).began_at; }
@@ -73,12 +81,14 @@ class ProgressReporter {
     // For a request that tells of its input.
     PendingRows pending;
     bool has_all_input = false;
-    bool awaits_client = false;        // A node is reading it from a client, which may use other nodes too.
+    bool is_for_client = false;        // A node is reading it from a client, which may use other nodes too.
     std::shared_ptr<Signal> gathered;  // While its writes wait for the rest of its input.
-    std::optional<Timestamp> first_typical;
-    std::optional<Timestamp> typical;
-    bool announced = false;
-    bool is_transaction = false;
+    partition::TimeSample typical;
+    bool has_begun = false;
+    bool is_heard = false;               // By the clock. If that is out of reach, it begins all the same.
+    std::optional<uint64_t> covered_by;  // The standing announcement under which it began.
+    bool has_asked_to_begin = false;
+    bool was_stream = false;    // It was in FeedReport::streams.
     bool is_statement = false;  // Of a transaction.
     // Rows of an earlier request were left unacknowledged while this one ran.
     bool overtakes = false;
@@ -91,6 +101,13 @@ class ProgressReporter {
     std::optional<Timestamp> reach();
   };
 
+  // A report costs the cluster as much as several hundred records. So a feed's own process, while it is busy,
+  // announces its next requests in advance: as one that is running, until they have ended.
+  struct Standing {
+    uint64_t number = 0;
+    Instant until = Instant::min();  // Requests may begin under it before this.
+  };
+
   // Who waits for a report. A refusal of stated progress goes only to those who stated it.
   struct Waiter {
     Future<Result<>> heard;
@@ -98,6 +115,10 @@ class ProgressReporter {
   };
 
   bool named() const { return !feed().empty(); }
+  // As in FeedReport.
+  bool is_busy() const;
+  // Sends a report now. Returns whether the clock answered it.
+  Task<bool> tell_clock();
   // Whether a request had better leave its progress to the next periodic report.
   bool is_streaming() const;
   // The same, for a request with these records: the feed has kept pace with the clock for a while, and the
@@ -115,6 +136,7 @@ class ProgressReporter {
   Task<> keep_reporting();
   // Fills in what a report says of the requests that are under way.
   void describe_requests(partition::FeedReport& report);
+  void describe_standing(partition::FeedReport& report);
   Task<> ask_for_watermark();
   Task<Result<partition::ReportReceipt>> deliver(partition::FeedReport report,
                                                  std::optional<Instant> caught_up_at, bool durable);
@@ -126,6 +148,7 @@ class ProgressReporter {
   partition::Router& router_;
   Runtime& runtime_;
   partition::TableId table_;
+  Address node_;
   Instant created_at_ = runtime_.now();
   uint64_t last_number_ = 0;
   std::map<uint64_t, Account> accounts_;
@@ -140,7 +163,7 @@ class ProgressReporter {
   bool is_reporting_ = false;
   bool urgent_ = false;
   bool leaving_ = false;
-  bool holding_ = false;  // The last report had requests under way.
+  bool holding_ = false;  // The last report had requests under way, or to come.
   std::vector<Waiter> waiters_;
 
   Instant reported_at_ = Instant::min();  // On a request.
@@ -148,12 +171,18 @@ class ProgressReporter {
   Timestamp median_ = kBeginningOfTime;
   Instant stepped_at_;
   Instant steady_since_;
-  std::optional<Instant> opened_at_;
+  Instant idle_since_ = Instant::min();  // When a request last ended.
+  bool follows_another_ = false;         // The last time without any request was short.
+  Standing standing_;
+  Standing next_standing_;  // In the report that is under way.
+  bool wants_standing_ = false;
   bool clock_reachable_ = true;
   bool is_cut_off_ = false;                      // The last report went through other nodes.
   std::vector<Future<Result<>>> announcements_;  // They wait only while the clock is reachable.
-  // These two are from the last receipt.
+  // These are from the last receipt.
+  consensus::Term term_ = 0;
   Timestamp watermark_ = kBeginningOfTime;
+  std::optional<Timestamp> live_from_;
   std::set<uint64_t> deferred_;
   Instant asked_for_watermark_at_ = Instant::min();
   Signal wanted_;

@@ -54,16 +54,16 @@ Transaction::~Transaction() {
   if (always_counts()) report_later();
 }
 
-Task<> Transaction::announce() { return hold_.reporter_->announce_transaction(*hold_.number_); }
+Task<> Transaction::announce() { return hold_.ask_to_begin(); }
 
-void Transaction::note_begin(const Request& request) {
+void Transaction::note_begin(Request& request) {
   const bool is_first = !std::exchange(has_had_request_, true);
   if (request.number_ && request.reporter_ == hold_.reporter_)
     request.reporter_->note_statement(*request.number_, is_first);
-}
-
-void Transaction::note_write(const Request& request) {
-  if (request.typical_) hold_.reporter_->note_typical(*hold_.number_, *request.typical_);
+  request.tell_transaction_ = [handle = std::weak_ptr(handle_)](const partition::TimeSample& typical) {
+    const std::shared_ptr<Request*> hold = handle.lock();
+    if (hold && (*hold)->reporter_) (*hold)->reporter_->note_typical(*(*hold)->number_, typical);
+  };
 }
 
 void Transaction::take_progress(Request& request) {

@@ -20,9 +20,7 @@ class Transaction {
   // Returns once the clock knows of the hold. On a busy table that may take a second: see partition::Holds.
   Task<> announce();
   // Call after announce(), as each of its requests begins.
-  void note_begin(const Request& request);
-  // Call after each write of one of its requests.
-  void note_write(const Request& request);
+  void note_begin(Request& request);
   // Call just before the request's finish(), which then moves no progress.
   void take_progress(Request& request);
 
@@ -53,6 +51,7 @@ class Transaction {
   bool is_overdue_ = false;
   bool has_had_request_ = false;
   Timer timeout_;
+  std::shared_ptr<Request*> handle_ = std::make_shared<Request*>(&hold_);  // A request may outlast it.
 };
 
 }  // namespace millrace::feed

@@ -638,7 +638,8 @@ Task<> Reader::watch() {
     }
     const std::optional<Timestamp> passed = std::exchange(*position.goal, {end, furthest}).furthest;
     if (settings_.idle_after && quiet >= *settings_.idle_after && progress[feed_of(partition)] < passed)
-      reports.push_back(report(partition, {Progress::Kind::kStated, *passed}));
+      reports.push_back(
+          report(partition, {.kind = Progress::Kind::kStated, .time = *passed, .is_presumed = true}));
   }
   co_await when_all(runtime_, std::move(reports));
   if (ends.failure) throw Error(*ends.failure);

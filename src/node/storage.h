@@ -53,6 +53,7 @@ class Storage {
 
   catalog::Gate gate_;
   feed::Relay relay_{router};
+  std::shared_ptr<void> answering_clocks_ = feeds.answer_clocks();
   std::map<partition::TableId, partition::TablePtr> tables_;
   // Those that the process had by the time that the catalog knew it, in order.
   std::optional<std::vector<consensus::GroupId>> first_groups_;

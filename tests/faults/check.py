@@ -17,7 +17,7 @@ CHECKS = [check_records.check_table, check_records.check_outcomes, check_records
           check_records.check_added_columns, check_books.check_books, check_publications.check_publications]
 OTHER_CHECKS = [check_grid.check_reads, check_grid.check_followers, check_records.check_summaries,
                 check_access.check_revocations, check_access.check_audit_log, check_faults.check_refusals,
-                check_faults.check_breakdowns, check_lake.check_lake]
+                check_faults.check_breakdowns, check_lake.check_lake, check_windows.check_running_writes]
 
 
 def check_all_but_readings(history: History, verdict: Verdict) -> None:

@@ -8,7 +8,7 @@ from collections import defaultdict
 from typing import Any
 
 from .check_records import is_future
-from .history import CHANGE_DELAY_MOST_S, Progress, Subscription, View, ViewRead, Window
+from .history import CHANGE_DELAY_MOST_S, History, PassedWrite, Progress, Subscription, View, ViewRead, Window
 from .ledger import Ledger, Rise, window_ends
 from .schema import AGGREGATES
 from .stopwatch import Stopwatch
@@ -130,6 +130,12 @@ def check_subscriptions(ledger: Ledger, verdict: Verdict) -> None:
     for follower in followers.values():
         if follower.subscription.to_the_end:
             follower.on_end()
+
+
+def check_running_writes(history: History, verdict: Verdict) -> None:
+    for write in history.all(PassedWrite):
+        verdict.expect("3: a final names the running writes that it did not wait for",
+                       (write.feed or "(unnamed write or transaction)") in (write.missing_feeds or ""), write)
 
 
 def check_missing_feeds(ledger: Ledger, verdict: Verdict) -> None:

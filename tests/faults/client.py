@@ -15,6 +15,7 @@ from typing import Any
 EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 MILLISECOND = timedelta(milliseconds=1)
 PARQUET = "application/vnd.apache.parquet"
+Body = str | bytes | Iterator[bytes]
 
 
 def time_text(milliseconds: int) -> str:
@@ -51,7 +52,7 @@ class Client:
             self._headers["Authorization"] = f"Bearer {token}"
 
     @contextmanager
-    def _request(self, node: int, path: str, body: str | bytes | None, seconds: float,
+    def _request(self, node: int, path: str, body: Body | None, seconds: float,
                  content_type: str = "text/plain", accept: str = "*/*") -> Iterator[http.client.HTTPResponse]:
         address = self.addresses[node]
         connection = (http.client.HTTPSConnection(address, timeout=seconds, context=self._tls) if self._tls
@@ -64,7 +65,7 @@ class Client:
         except (OSError, http.client.HTTPException) as error:
             raise Failed(0, repr(error)) from error
 
-    def post(self, node: int, path: str, body: str | bytes, seconds: float,
+    def post(self, node: int, path: str, body: Body, seconds: float,
              records_type: str = "text/csv") -> tuple[int, dict[str, Any]]:
         content_type = records_type if "/records" in path else "text/plain"
         with self._request(node, path, body, seconds, content_type) as reply:

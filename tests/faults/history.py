@@ -408,6 +408,16 @@ class SummarizedRead:
 
 
 @dataclass
+class PassedWrite:
+    """A stream was seen to run, and then a window that it went on to write to was seen to be final."""
+    at: float
+    node: int
+    feed: str
+    began_with_history: bool
+    missing_feeds: str | None
+
+
+@dataclass
 class Trespass:
     """A statement of a user whose right to it had been taken away."""
     at: float
@@ -468,7 +478,7 @@ KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, V
                                           Breakdown, Command, Publication, Delivery, GridRead, GridWindow,
                                           GridFollower, SummarizedRead, Trespass, TokenUse, AuditLog,
                                           Finalizing, CopyDrop, LakeOpening, LakeChange, LakeRead, Vacuum,
-                                          ColumnAdding)}
+                                          ColumnAdding, PassedWrite)}
 E = TypeVar("E")
 
 

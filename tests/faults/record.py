@@ -18,6 +18,7 @@ from .readers import Prober, Reader, Sleeper, Subscriber, record_of
 from .retention import CREATE_RECENT, RecentFeed, RecentReader, RecentSubscriber
 from .schema import (BY_METER, CREATE_SOURCE, CREATE_TABLE, EACH_SECOND, SLIDING, STANDING_VIEWS, TOP_METERS,
                      create_view)
+from .streams import Streamer
 
 
 class Clients:
@@ -38,6 +39,7 @@ class Clients:
             *feeds, ViewMaker(run, "views"), Restater(run, "restater"), Sealer(run, "sealer"),
             RecentFeed(run, "recent_feed"), RecentSubscriber(run, "recent_subscriber"),
             ColumnAdder(run, "columns"), Bookkeeper(run, "bookkeeper"), self.clerk,
+            *([] if run.is_upgrading else [Streamer(run, "streamer")]),
             *([Archivist(run, "archivist")] if run.backups else []),
             *(Reader(run, f"reader_{n}", n) for n in nodes), *(Prober(run, f"prober_{n}", n) for n in nodes)])
         new_views = [] if run.is_upgrading else ["high_readings"]

@@ -38,6 +38,7 @@ def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
                  "1: a backup holds what was acknowledged", "3: Kafka gets each row once",
                  "1: a restored grid equals its model", "3: a change comes within 60 s",
                  "3: a follower of the grid is left with its view",
+                 "3: a final names the running writes that it did not wait for",
                  "3: a roll-up outlives its records", "3: only a late record changes a final"):
         assert verdict.checks[rule], f"nothing tested that {rule}"
     assert verdict.checks["lake: in the end it equals the table"] or not parquet.IS_AVAILABLE

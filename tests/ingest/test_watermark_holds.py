@@ -18,7 +18,6 @@ import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
 from harness.erasure import previous_release
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, StrictMeters, at, ndjson, reading
 from harness.shims import form_with_shims, set_disk, set_shims
 
@@ -154,15 +153,23 @@ def test_a_load_of_history_holds_no_live_final(shared_cluster: Cluster, way: str
         eventually(lambda: meters.watermark() == at(500))
 
 
-@known_issue("hold-1: without a watermark, no load counts as history")
 def test_nor_does_one_that_began_before_the_live_feed(shared_cluster: Cluster) -> None:
-    for _ in range(5):  # The hold of a node that stalls can lapse.
-        meters = Meters(shared_cluster[0], FORGIVING)
-        with closing(meters.node.connect(autocommit=False)) as connection:
-            connection.execute(insert_five(meters, 10))
-            meters.save(feed="north", progress=at(500))
-            with where_it_shows():
-                eventually(lambda: meters.watermark() == at(500), 3)
+    meters = Meters(shared_cluster[0], FORGIVING)
+    with closing(meters.node.connect(autocommit=False)) as connection:
+        connection.execute(insert_five(meters, 10))
+        meters.save(feed="north", progress=at(500))
+        meters.await_watermark(at(500))
+
+
+def test_nor_does_a_file_that_began_before_the_live_feed(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], FORGIVING)
+    with start_feed(shared_cluster, meters, "--hold") as load:
+        assert load.stdin
+        load.stdin.write(readings(10))
+        eventually(lambda: meters.count() == 5)
+        meters.save(feed="north", progress="now")
+        [name] = eventually(lambda: names_in_finals(meters))
+        assert str(name).startswith("load-")
 
 
 def test_a_goodbye_is_no_commit(shared_cluster: Cluster) -> None:

@@ -46,6 +46,16 @@ def test_an_idle_partition_follows_the_others_not_the_clock(shared_cluster: Clus
     assert topic.watermark() == at(15)
 
 
+def test_finals_name_a_partition_that_only_follows_others(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=2)
+    topic.subscribe(", idle_after = '1 second'")
+    topic.produce(0, [5])
+    topic.await_watermark(at(0))
+    topic.produce(0, [30] * 2)
+    finals = f"SELECT DISTINCT missing_feeds FROM {topic.view} WHERE window_status = 'final'"
+    assert eventually(lambda: topic.node.sql(finals)) == [(f"{topic.table}/{topic.table}/1",)]
+
+
 def test_a_quiet_partition_is_waited_for_and_then_named(shared_cluster: Cluster, broker: Broker) -> None:
     def keep_delivering() -> bool:
         topic.produce(0, [20])

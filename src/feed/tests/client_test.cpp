@@ -330,6 +330,56 @@ TEST_F(FeedTest, ProgressWaitsForAnEarlierRequestOnAnotherNode) {
   EXPECT_EQ(clock().marks.watermark, at(200));
 }
 
+// Such a feed reports only now and then.
+TEST_F(FeedTest, ARequestOfASteadyFeedIsWaitedForOnceItsFirstRowsAreSaved) {
+  Client on_b(*routers_["b:1"]);
+  const auto begin = [&] {
+    Request request = client_->begin(table_, "north");
+    world_.run(request.write(batch_of(*table_, all_meters(10)), 4s));
+    return request;
+  };
+  for (int64_t round = 1; round <= 8; ++round) {
+    for (int64_t step = 0; step < 60 + round; ++step, world_.run_for(20ms)) world_.run(begin().finish());
+    const std::optional<Timestamp> before = clock().marks.watermark;
+    Request running = begin();
+    world_.run(on_b.begin(table_, "north").finish({Progress::Kind::kStated, at(100 * round)}));
+    world_.run_for(5s);
+    EXPECT_EQ(clock().marks.watermark, before);
+    world_.run(running.finish());
+    world_.run_for(2s);
+    EXPECT_EQ(clock().marks.watermark, at(100 * round));
+  }
+  EXPECT_THAT(clock().marks.absences, testing::IsEmpty());
+}
+
+TEST_F(FeedTest, AWriteIsNamedThoughItsSenderAndTheClocksLeaderStopAsItBegins) {
+  write({}, {Progress::Kind::kStated, at(10)});
+  world_.run(client_->begin(table_, "").finish({Progress::Kind::kUnchanged}));
+  const Address leader = router_->leader(*table_, partition::kClock);
+  Request request = world_.machine(leader).emplace<Client>(*routers_[leader]).begin(table_, "");
+  world_.run(request.ask_to_begin());
+  world_.machine(leader).pause();
+  world_.run_for(10s);
+  write({}, {Progress::Kind::kStated, at(100)});
+  EXPECT_THAT(clock().marks.missing_feeds({at(50), at(60)}), ElementsAre(partition::Holds::kWrites));
+}
+
+TEST_F(FeedTest, AReportFromAnEarlierTermEndsNoWrite) {
+  const auto report = [&](std::vector<uint64_t> running, consensus::Term term) {
+    const partition::ReportFeed request{1, {.sender = 7, .running = std::move(running), .term = term}};
+    return world_.run(ask_clock(*router_, 1, 10s, [&] { return partition::ReportFeed(request); }))
+        .value()
+        .term;
+  };
+  write({}, {Progress::Kind::kStated, at(10)});
+  const consensus::Term term = report({}, 0);
+  report({1}, term);
+  world_.machine(router_->leader(*table_, partition::kClock)).kill();
+  EXPECT_GT(report({}, term), term);
+  world_.run(partition::seal(*router_, 1, at(100)));
+  EXPECT_THAT(clock().marks.missing_feeds({at(50), at(60)}), testing::Contains(partition::Holds::kWrites));
+}
+
 TEST_F(FeedTest, AWriteThatWasAnsweredJustBeforeItsNodeDiedIsNamedInNoFinal) {
   Client& on_a = world_.machine("a:1").emplace<Client>(*routers_["a:1"]);
   {

@@ -65,7 +65,7 @@ void add_messages(Description& description) {
                            consensus::Snapshots::ChunkRequest>();
   description.add_messages<erasure::Purge, erasure::ForgetErased, erasure::PurgeLog, erasure::IsPurging,
                            erasure::VacuumIsDue, erasure::NoteErased, erasure::EndReaders>();
-  description.add_messages<feed::RelayRows, feed::PassOnReport>();
+  description.add_messages<feed::RelayRows, feed::PassOnReport, partition::AskAfterWrites>();
   description.add_messages<kafka::AskReader, kafka::ListSettingAside, query::ListReaderTerms>();
   description.add_messages<lsm::PauseMerges, lsm::ReadManifest, lsm::ManifestChanged, lsm::ReadComponent,
                            lsm::CheckComponent>();

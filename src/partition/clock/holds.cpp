@@ -13,8 +13,12 @@ namespace {
 constexpr Duration kPatience = 3s;
 constexpr Duration kLongRequest = 2s;
 constexpr Duration kLongPatience = 30s;
-// A sender that has gone may yet come back, so finals name its writes for this many times its patience.
+// A sender that has gone may yet come back, so finals name its writes for this many times its patience at
+// least. That is all for one that has no node to ask, as those of earlier releases have not.
 constexpr int kPatiencesRemembered = 10;
+constexpr Duration kAskAfter = 750ms;  // Of silence.
+// The log covers so much more than a sender's rows, so that few of its writes wait for an entry.
+constexpr Duration kLoggedAhead = 10s;
 // The next leader learns of a sender's silence in steps of this, which one that is reporting never reaches.
 constexpr Duration kSilenceStep = 500ms;
 // How long a move waits before it takes its turn, and then how long new writes wait for it at most.
@@ -33,12 +37,12 @@ std::optional<T> value_of(const std::map<uint64_t, T>& values, uint64_t request)
   return found == values.end() ? std::nullopt : std::optional(found->second);
 }
 
-TimeRange times_of_unnamed(const FeedReport& report, uint64_t request,
-                           std::optional<Timestamp> history_before) {
+// Nothing if they are not all known.
+std::optional<TimeRange> rows_of_unnamed(const FeedReport& report, uint64_t request) {
   const std::optional<Timestamp> earliest = value_of(report.earliest, request);
-  const std::optional<Timestamp> typical = value_of(report.typical, request);
-  if (earliest && earliest <= typical) return {*earliest, *typical + 1us};
-  return typical && typical < history_before ? kHoldsNothing : TimeRange{};
+  const std::optional<Timestamp> latest = value_of(report.typical, request);
+  if (!earliest || earliest > latest) return std::nullopt;
+  return TimeRange{*earliest, *latest + 1us};
 }
 
 }  // namespace
@@ -53,14 +57,36 @@ void Holds::for_each_in_force(const auto& visit) const {
   }
 }
 
-Holds::Holds(const HoldingSenders& holding, const WritingSenders& writing, Instant now)
+Timestamp Holds::Sender::holds_before() const {
+  Timestamp before = kBeginningOfTime;
+  for (const Hold& hold : std::views::values(holds))
+    before = std::max(before, std::min(hold.times.end, hold.named_before));
+  return before;
+}
+
+Holds::Holds(const HoldingSenders& holding, const WritingSenders& writing, const WriterDetails& details,
+             Instant now)
     : term_began_at_(now), order_(now) {
-  for (const auto& [id, feed] : writing)
-    feeds_[feed][id] = {now, kPatience, true, false, {{0, {.heard_first_at = now, .has_timed_out = true}}}};
-  for (const auto& [id, patience] : holding) {
-    const Hold hold{.heard_first_at = now, .is_named_if_passed = writing.contains(id)};
-    feeds_[value_of(writing, id).value_or("")][id] = {now, patience, true, false, {{0, hold}}};
-  }
+  const auto inherit = [&](uint64_t id) {
+    Sender sender{now, value_of(holding, id).value_or(kPatience), true};
+    Hold hold{
+        .heard_first_at = now, .named_before = kBeginningOfTime, .has_timed_out = !holding.contains(id)};
+    if (writing.contains(id)) {
+      sender.detail = value_of(details, id).value_or(WriterDetail{});
+      hold.named_before = sender.detail.before;
+    }
+    sender.holds.emplace(kSenderItself, hold);
+    feeds_[value_of(writing, id).value_or("")][id] = std::move(sender);
+  };
+  std::ranges::for_each(std::views::keys(writing), inherit);
+  std::ranges::for_each(std::views::keys(holding), inherit);
+}
+
+const Holds::Sender* Holds::find(const FeedReport& report) const {
+  const auto senders = feeds_.find(report.feed);
+  if (senders == feeds_.end()) return nullptr;
+  const auto sender = senders->second.find(report.sender);
+  return sender == senders->second.end() ? nullptr : &sender->second;
 }
 
 // The last leader may not have told its feed.
@@ -74,8 +100,8 @@ Holds::Sender Holds::take_sender(const FeedReport& report) {
 }
 
 std::set<uint64_t> Holds::hear(const FeedReport& report, Instant now, const TableOptions& options,
-                               Timestamp watermark, std::optional<Timestamp> history_before) {
-  if (!order_.take_if_latest(report, now, watermark)) return {};
+                               std::optional<Timestamp> watermark) {
+  if (!order_.take_if_latest(report, now, watermark.value_or(kBeginningOfTime))) return {};
   const Sender before = take_sender(report);
   const bool was_holding = before.is_inherited && !before.holds.begin()->second.has_timed_out;
   Sender sender{now, kPatience};
@@ -86,8 +112,9 @@ std::set<uint64_t> Holds::hear(const FeedReport& report, Instant now, const Tabl
     const std::optional<Hold> known = value_of(before.holds, request);
     Hold hold = known.value_or(Hold{now, now - age, kHoldsNothing});
     if (report.feed.empty()) {
-      hold.times = times_of_unnamed(report, request, history_before);
-      hold.is_named_if_passed = true;
+      hold.times = rows_of_unnamed(report, request).value_or(TimeRange{});
+      hold.typical = hold.has_known_rows() ? std::nullopt : value_of(report.typical, request);
+      if (!known || hold.is_deferred) hold.live_from = watermark;
       hold.has_asked |= report.waiting.contains(request);
       hold.gives_way_to.reset();
       if (!has_layout_8() && !hold.has_asked && !hold.has_known_rows())
@@ -95,7 +122,10 @@ std::set<uint64_t> Holds::hear(const FeedReport& report, Instant now, const Tabl
     } else {
       // The feed's progress may have overtaken it under the last leader.
       if (was_holding && now - age < term_began_at_) hold.times = {};
-      hold.is_named_if_passed = report.streams.contains(request);
+      // A feed's own process has no such request: whoever takes its name sends its records again.
+      hold.named_before = report.streams.contains(request)
+                              ? kEndOfTime
+                              : value_of(report.ends, request).value_or(kBeginningOfTime);
       if (report.active || !known) hold.timed_from = now;
     }
     if (hold.is_deferred) hold.heard_first_at = now;
@@ -116,7 +146,16 @@ std::set<uint64_t> Holds::hear(const FeedReport& report, Instant now, const Tabl
       sender.patience = kLongPatience;
     sender.holds.emplace(request, hold);
   }
-  if (!sender.holds.empty()) feeds_[report.feed][report.sender] = std::move(sender);
+  const Timestamp needed = sender.holds_before();
+  sender.is_busy = report.is_busy;
+  sender.detail = {report.node, needed};
+  if (needed > before.detail.before) {
+    sender.detail.before = std::min(needed + kLoggedAhead, kEndOfTime);
+  } else if (needed > kBeginningOfTime || report.is_busy) {
+    sender.detail.before = before.detail.before;
+  }
+  if (!sender.holds.empty() || sender.detail.before > kBeginningOfTime)
+    feeds_[report.feed][report.sender] = std::move(sender);
   // This may have been the end of an old write, whose client is about to begin another.
   begin_turn_if_due(now);
   return deferred;
@@ -128,7 +167,8 @@ Absence Holds::hear(const UnheardWrite& write, Instant now, Timestamp watermark)
     sender.heard_at = now;
     sender.patience = std::max(sender.patience, kPatience);
     sender.is_gone = false;
-    sender.holds.try_emplace(kSenderItself, Hold{now});
+    sender.holds.try_emplace(kSenderItself, Hold{now}).first->second.named_before = kEndOfTime;
+    sender.detail = {write.node, kEndOfTime};
   }
   return {write.feed.empty() ? std::string(kWrites) : write.feed, write.taken_at,
           order_.take(write.sender, write.senders_age, now, watermark).unheard_through};
@@ -145,20 +185,81 @@ void Holds::note_progress(const FeedReport& report, std::optional<Timestamp> pro
 }
 
 bool Holds::was_overtaken(const FeedReport& report) const {
-  const auto senders = feeds_.find(report.feed);
-  if (senders == feeds_.end() || !senders->second.contains(report.sender)) return false;
-  return std::ranges::any_of(senders->second.at(report.sender).holds, [&](const auto& numbered) {
-    return report.failed.contains(numbered.first) && numbered.second.times != kHoldsNothing;
-  });
+  return knows(report) && std::ranges::any_of(find(report)->holds, [&](const auto& numbered) {
+           return report.failed.contains(numbered.first) && numbered.second.times != kHoldsNothing;
+         });
+}
+
+void Holds::note_closed(const std::string& feed) {
+  if (!feeds_.contains(feed)) return;
+  for (Sender& sender : std::views::values(feeds_.at(feed))) {
+    std::erase_if(sender.holds,
+                  [](const auto& numbered) { return numbered.second.named_before < kEndOfTime; });
+    for (Hold& hold : std::views::values(sender.holds)) {
+      hold.times = {};
+      hold.is_of_closed_feed = true;
+    }
+  }
+  std::erase_if(feeds_.at(feed), [](const auto& known) { return known.second.holds.empty(); });
+}
+
+// The feeds were that much further back when it began.
+void Holds::note_first_progress(Timestamp progress, Instant now) {
+  if (!feeds_.contains("")) return;
+  for (Sender& sender : std::views::values(feeds_.at(""))) {
+    for (Hold& hold : std::views::values(sender.holds)) {
+      if (!hold.live_from) hold.live_from = progress - (now - hold.heard_first_at);
+    }
+  }
+}
+
+std::map<Address, std::set<uint64_t>> Holds::silent_senders(Instant now) const {
+  std::map<Address, std::set<uint64_t>> silent;
+  for (const auto& senders : std::views::values(feeds_)) {
+    for (const auto& [id, sender] : senders) {
+      if (!sender.detail.node.empty() && now - sender.heard_at > kAskAfter)
+        silent[sender.detail.node].insert(id);
+    }
+  }
+  return silent;
+}
+
+std::vector<Absence> Holds::note_ended(const std::set<uint64_t>& ended, Instant asked_at) {
+  std::vector<Absence> overtaken;
+  for (auto& [feed, senders] : feeds_) {
+    std::erase_if(senders, [&](const auto& known) {
+      const auto& [id, sender] = known;
+      if (!ended.contains(id) || sender.heard_at >= asked_at) return false;  // It may have begun anew.
+      for (const auto& [request, hold] : sender.holds) {
+        if (!feed.empty() && request != kSenderItself)
+          overtaken.push_back({feed, hold.times.begin, hold.named_before});
+      }
+      return true;
+    });
+  }
+  return overtaken;
+}
+
+void Holds::forget_node(const Address& node) {
+  for (auto& senders : std::views::values(feeds_)) {
+    for (Sender& sender : std::views::values(senders)) {
+      if (sender.detail.node == node) sender.detail.node.clear();
+    }
+  }
 }
 
 void Holds::expire(Instant now, std::optional<Duration> timeout) {
   for (auto& [feed, senders] : feeds_) {
     std::erase_if(senders, [&](const auto& known) {
-      return now - known.second.heard_at > kPatiencesRemembered * std::max(known.second.patience, kPatience);
+      const Sender& sender = known.second;
+      const Duration silence = now - sender.heard_at;
+      if (silence <= kPatiencesRemembered * std::max(sender.patience, kPatience)) return false;
+      return sender.detail.node.empty() || sender.holds_before() == kBeginningOfTime ||
+             (timeout && silence > *timeout);
     });
     for (Sender& sender : std::views::values(senders)) {
       sender.is_gone = now - sender.heard_at > sender.patience;
+      if (sender.is_gone) sender.detail.before = sender.holds_before();
       for (Hold& hold : std::views::values(sender.holds)) {
         if (!sender.is_inherited) hold.has_timed_out = timeout && now - hold.timed_from > *timeout;
       }
@@ -244,9 +345,10 @@ std::vector<Absence> Holds::passed_in(TimeRange crossed) const {
   for (const auto& [feed, senders] : feeds_) {
     for (const Sender& sender : std::views::values(senders)) {
       for (const Hold& hold : std::views::values(sender.holds)) {
-        if (!hold.times.overlaps(crossed) || (sender.is_gone && !hold.is_named_if_passed)) continue;
-        passed.push_back({feed.empty() ? std::string(kWrites) : feed,
-                          std::max(crossed.begin, hold.times.begin), std::min(crossed.end, hold.times.end)});
+        const Timestamp after = std::max(crossed.begin, hold.times.begin);
+        const Timestamp through =
+            std::min({crossed.end, hold.times.end, sender.is_gone ? hold.named_before : kEndOfTime});
+        if (after < through) passed.push_back({feed.empty() ? std::string(kWrites) : feed, after, through});
       }
     }
   }
@@ -264,28 +366,33 @@ HoldingSenders Holds::holding_senders(const TableOptions& options, Instant now) 
   HoldingSenders holding;
   for (const auto& [feed, senders] : feeds_) {
     for (const auto& [id, sender] : senders) {
-      for (const Hold& hold : std::views::values(sender.holds)) {
-        const bool may_hold = hold.times != kHoldsNothing ||
-                              (!feed.empty() && (options.idle_advance || hold.is_named_if_passed));
-        if (may_hold && sender.is_waited_for(hold))
-          holding[id] = sender.patience - (now - sender.heard_at) / kSilenceStep * kSilenceStep;
-      }
+      const auto may_hold = [&](const Hold& hold) {
+        return sender.is_waited_for(hold) &&
+               (hold.times != kHoldsNothing || options.idle_advance || hold.named_before > kBeginningOfTime);
+      };
+      const bool may_begin = sender.is_busy && !sender.is_gone && sender.detail.before > kBeginningOfTime;
+      if (may_begin || std::ranges::any_of(std::views::values(sender.holds), may_hold))
+        holding[id] = sender.patience - (now - sender.heard_at) / kSilenceStep * kSilenceStep;
     }
   }
   return holding;
 }
 
-WritingSenders Holds::writing_senders() const {
+std::pair<WritingSenders, WriterDetails> Holds::writing_senders() const {
   WritingSenders writing;
+  WriterDetails details;
   for (const auto& [feed, senders] : feeds_) {
     for (const auto& [id, sender] : senders) {
-      for (const Hold& hold : std::views::values(sender.holds)) {
-        const bool may_hold = hold.times != kHoldsNothing || (!feed.empty() && sender.is_waited_for(hold));
-        if (may_hold && hold.is_named_if_passed) writing[id] = feed;
-      }
+      if (sender.detail.before == kBeginningOfTime) continue;
+      writing[id] = feed;
+      details[id] = sender.detail;
     }
   }
-  return writing;
+  return {std::move(writing), std::move(details)};
+}
+
+Timestamp Holds::writes_before(const FeedReport& report) const {
+  return knows(report) ? find(report)->detail.before : kBeginningOfTime;
 }
 
 }  // namespace millrace::partition

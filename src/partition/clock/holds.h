@@ -12,13 +12,23 @@ using HoldingSenders = std::map<uint64_t, Duration>;
 // For each sender whose writes must not be passed in silence, its feed.
 using WritingSenders = std::map<uint64_t, std::string>;
 
-// The watermark passes no running write, unless finals then name it. That happens only after the table's
-// feed_timeout, by CALL seal, or when the write's sender has stopped reporting.
+struct WriterDetail {
+  Address node;                   // As in FeedReport.
+  Timestamp before = kEndOfTime;  // Its writes have no record from this time on.
+
+  bool operator==(const WriterDetail&) const = default;
+};
+using WriterDetails = std::map<uint64_t, WriterDetail>;
+
+// The watermark passes no running write, unless finals then name it. A write begins only once it is known
+// here, and the clock's log has its sender. It is then named until it is known to have ended, or its sender
+// has been silent for the table's feed_timeout. Everything else decides only how long it is waited for:
 //
 // - An unnamed write whose rows are all known holds the watermark at its earliest row.
 // - Any other unnamed write, or a transaction, holds it where it is, unless it is loading history.
 // - A named feed's request holds it once another sender has reported progress for that feed, at the progress
 //   from before. A sender keeps its own requests in order by itself.
+// - None holds it beyond the feed_timeout, against CALL seal, or for long once its sender is silent.
 //
 // On a busy table some unnamed write may always be in the way. So the watermark takes its turn among them, as
 // a writer does among the readers of a lock: new ones wait until the running ones have ended.
@@ -28,12 +38,12 @@ class Holds {
   static constexpr std::string_view kWrites = "(unnamed write or transaction)";
 
   // The senders are those that the last leader knew of. Until one reports, it may be writing anything.
-  Holds(const HoldingSenders& holding, const WritingSenders& writing, Instant now);
+  Holds(const HoldingSenders& holding, const WritingSenders& writing, const WriterDetails& details,
+        Instant now);
 
-  // A stream whose typical time is before `history_before` is loading history. Returns the requests that must
-  // not begin yet.
+  // Returns the requests that must not begin yet.
   std::set<uint64_t> hear(const FeedReport& report, Instant now, const TableOptions& options,
-                          Timestamp watermark, std::optional<Timestamp> history_before);
+                          std::optional<Timestamp> watermark);
   // Holds the watermark as an inherited sender does, unless its sender has reported since. Returns the times
   // that have been passed already.
   Absence hear(const UnheardWrite& write, Instant now, Timestamp watermark);
@@ -41,9 +51,21 @@ class Holds {
   void note_progress(const FeedReport& report, std::optional<Timestamp> progress);
   // Whether another sender has reported progress while one of FeedReport::failed ran. Call before hear().
   bool was_overtaken(const FeedReport& report) const;
-  void forget(const std::string& feed) { feeds_.erase(feed); }
+  // Nothing of a closed feed is waited for, but finals name the streams that it still has.
+  void note_closed(const std::string& feed);
+  bool knows(const FeedReport& report) const { return find(report) != nullptr; }
+  // For the writes that began before the table had a watermark: how far its named feeds have come.
+  void note_first_progress(Timestamp progress, Instant now);
   // Notes which holds have timed out, and which senders have gone.
   void expire(Instant now, std::optional<Duration> timeout);
+
+  // The senders that have missed a report, by their nodes.
+  std::map<Address, std::set<uint64_t>> silent_senders(Instant now) const;
+  // Their node has said that they write no more. Returns the times in which a named feed's progress may have
+  // overtaken one of their requests.
+  std::vector<Absence> note_ended(const std::set<uint64_t>& ended, Instant asked_at);
+  // It has left the cluster, and so will never say that.
+  void forget_node(const Address& node);
 
   // How far the watermark may go towards `due`, which is where it would be if nothing were being written.
   std::optional<Timestamp> allow(std::optional<Timestamp> watermark, std::optional<Timestamp> due,
@@ -55,9 +77,11 @@ class Holds {
   // Whether a named feed has a write under way. Its progress waits for that, and so must idle_advance.
   bool any_named() const;
 
-  // These two are for the next leader.
+  // These are for the next leader.
   HoldingSenders holding_senders(const TableOptions& options, Instant now) const;
-  WritingSenders writing_senders() const;
+  std::pair<WritingSenders, WriterDetails> writing_senders() const;
+  // WriterDetail::before of the report's sender, or kBeginningOfTime if it is not among those.
+  Timestamp writes_before(const FeedReport& report) const;
 
  private:
   struct Hold {
@@ -66,14 +90,20 @@ class Holds {
     // It may still write records of these times.
     TimeRange times;
     bool is_renewed = false;  // Its timeout has begun again since it began.
-    bool is_named_if_passed = true;
+    // Once its sender has gone, finals name it only before this.
+    Timestamp named_before = kEndOfTime;
+    // Of one whose rows are not known: their median so far, and the watermark at its start.
+    std::optional<Timestamp> typical;
+    std::optional<Timestamp> live_from;
     bool has_timed_out = false;
+    bool is_of_closed_feed = false;
     bool has_asked = false;    // Its sender has asked whether it may begin.
     bool is_deferred = false;  // The answer was no, so it holds only from where the turn leads.
     // Set if its sender may be of 0.5.1, which cannot be made to wait. A turn then passes it as far as this.
     std::optional<Timestamp> gives_way_to;
 
     bool has_known_rows() const { return times.end < kEndOfTime; }
+    bool loads_history() const { return typical && typical < live_from; }
   };
   struct Sender {
     Instant heard_at;
@@ -81,8 +111,15 @@ class Holds {
     bool is_inherited = false;  // From the last leader.
     bool is_gone = false;
     std::map<uint64_t, Hold> holds;
+    // For the log. It also covers the writes that the sender is likely to begin next.
+    WriterDetail detail{.before = kBeginningOfTime};
+    bool is_busy = false;
 
-    bool is_waited_for(const Hold& hold) const { return !is_gone && !hold.has_timed_out; }
+    bool is_waited_for(const Hold& hold) const {
+      return !is_gone && !hold.has_timed_out && !hold.is_of_closed_feed && !hold.loads_history();
+    }
+    // Its holds have no record from this time on for which finals must name them.
+    Timestamp holds_before() const;
   };
   // A move of the watermark that only unnamed writes are keeping back.
   struct Turn {
@@ -94,6 +131,7 @@ class Holds {
     bool is_on(Instant now) const;
   };
 
+  const Sender* find(const FeedReport& report) const;
   // Removes what is known of the report's sender, and returns it.
   Sender take_sender(const FeedReport& report);
   // Calls `visit(feed, hold)` for each hold that the watermark waits for.

@@ -28,8 +28,8 @@ struct FeedReport {
   // Of each unnamed one whose rows are all known: the earliest of those that have no outcome and are not
   // behind the watermark. An entry counts only if `typical` has one that is no earlier.
   std::map<uint64_t, Timestamp> earliest;
-  // Of those: the latest row. Of any other, on a table that saves all late records: a typical time of its
-  // first records or of its latest, whichever is later.
+  // Of those: the latest row. Of any other, on a table that saves all late records: the median of its records
+  // so far.
   std::map<uint64_t, Timestamp> typical;
   std::map<uint64_t, Duration> ages;
   // How long ago a request's timeout began again. That of a named one does with each write, and that of an
@@ -49,9 +49,18 @@ struct FeedReport {
 
   Since<8> since_8;
   // These three are of requests, by their numbers.
-  std::set<uint64_t> waiting;  // Their rows are all known, and none is sent before the clock agrees.
+  std::set<uint64_t> waiting;  // They have not begun, and do not before the clock agrees.
   std::set<uint64_t> streams;  // Of a named feed: a client may have more input for them.
   std::set<uint64_t> failed;   // Of a named feed: they have ended with rows that have no outcome.
+
+  Since<9> since_9;
+  // From the sender's last receipt, or zero. See ReportOrder.
+  std::optional<consensus::Term> term;
+  Address node;  // If the sender is on one. See AskAfterWrites.
+  // Of a named feed's requests whose clients have given all their rows: just past the latest of those.
+  std::map<uint64_t, Timestamp> ends;
+  bool is_busy = false;        // One request follows another, so the log may go on saying that it writes.
+  bool has_live_rows = false;  // See ReportReceipt::live_from.
 
   bool has_progress() const { return (!times.empty() && !repeats) || !stated.empty() || caught_up_ago; }
 };
@@ -65,6 +74,21 @@ struct ReportReceipt {
   Since<8> since_8;
   std::optional<Timestamp> watermark;  // kBeginningOfTime if the table has none yet.
   std::set<uint64_t> deferred;         // Those of FeedReport::waiting that must ask again.
+  Since<9> since_9;
+  consensus::Term term = 0;  // A report that had another has not been heard, and must be made again.
+  // Set if the feed may pass for a load of history, which finals do not name. Its sender must report
+  // `has_live_rows` before it writes a row of this time or later.
+  std::optional<Timestamp> live_from;
+};
+
+// From a clock to the node of senders that have fallen silent. The reply has those that write no more, which
+// after a restart is all of them.
+struct AskAfterWrites {
+  static constexpr std::string_view kName = "feed.ask_after_writes";
+  static constexpr Lane kLane = Lane::kApart;
+  using Reply = std::set<uint64_t>;
+
+  std::set<uint64_t> senders;
 };
 
 // What a node has to say of itself.

@@ -72,6 +72,11 @@ bool ClockRecord::is_open(const std::string& feed) const {
   return known != feeds.end() && known->second.state == FeedState::kOpen;
 }
 
+Timestamp ClockRecord::writes_before(uint64_t sender) const {
+  if (!writing_senders.contains(sender)) return kBeginningOfTime;
+  return writer_details.contains(sender) ? writer_details.at(sender).before : kEndOfTime;
+}
+
 std::vector<FeedStatus> ClockRecord::feed_status() const {
   constexpr std::string_view kStates[] = {"open", "silent", "closed"};
   std::vector<FeedStatus> status;

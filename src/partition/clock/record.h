@@ -47,8 +47,13 @@ struct ClockRecord {
     Standing standing = Standing::kHasKeptUp;
     Since<8> since_8;
     std::optional<Timestamp> retired_through;  // The end of the absence that retiring it added.
+    Since<9> since_9;
+    Timestamp live_from = kBeginningOfTime;  // The watermark when it opened, or see judge_first_loads().
+    bool has_live_rows = false;              // It has had one from then on.
 
     bool counts() const { return state == FeedState::kOpen && standing != Standing::kBehind; }
+    // Then it is neither waited for nor named.
+    bool has_only_history() const { return standing == Standing::kBehind && !has_live_rows; }
     bool operator==(const Feed&) const = default;
   };
 
@@ -119,6 +124,7 @@ struct ClockRecord {
   Since<9> since_9;
   // Times that were added to `cut_windows`, and are again once the roll-ups have saved that restatement.
   std::map<uint32_t, TimeRange> cut_while_saving;
+  WriterDetails writer_details;  // Of `writing_senders`.
 
   static ClockRecord from_saved(Bytes saved);
   // The log entry that makes `next` of this record, and its application.
@@ -130,6 +136,8 @@ struct ClockRecord {
   // The last restatement that retention waits for in any way, or zero.
   uint32_t awaited_restatement() const;
   bool is_open(const std::string& feed) const;
+  // The next leader takes that sender to be writing records before this.
+  Timestamp writes_before(uint64_t sender) const;
   bool holds_watermark(const Feed& feed) const { return feed.counts() && feed.progress <= marks.watermark; }
   std::vector<FeedStatus> feed_status() const;
   bool operator==(const ClockRecord&) const = default;

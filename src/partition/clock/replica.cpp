@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/finalized.h"
 #include "partition/admission/group_commit.h"
 #include "partition/clock/client.h"
 #include "partition/clock/poll.h"
@@ -142,6 +143,8 @@ Task<> ClockReplica::keep_time() {
     if (!now || !now->partitions_available) wake_followers();
     if (!now) continue;
 
+    if (!term.is_asking && !term.timekeeper.watermark().holds().silent_senders(now->now).empty())
+      tasks_.spawn(ask_after_writes(term));
     term.timekeeper.advance(*now);
     // On a full disk, a record that has changed would hold up those who need no change.
     if (group_->group().has_room() &&
@@ -178,6 +181,24 @@ Task<> ClockReplica::rest(Term& term) {
     record.believed_time = term.timekeeper.carried_time(runtime_.now());
     std::ignore = co_await group_->propose(committed_.entry_for(std::move(record)));
   }
+}
+
+// A node that has only paused may go on with its writes, and one that has restarted has none.
+Task<> ClockReplica::ask_after_writes(Term& term) {
+  term.is_asking = true;
+  Watermark& watermark = term.timekeeper.watermark();
+  const Instant asked_at = runtime_.now();
+  const auto ask = [&](Address node, AskAfterWrites question) -> Task<> {
+    if (std::ranges::count(poll_.nodes(), node) == 0) co_return watermark.holds().forget_node(node);
+    const Result<AskAfterWrites::Reply> ended = co_await router_.rpc().call(node, question, Rpc::kSilenceMax);
+    if (ended) watermark.note_ended(*ended, asked_at);
+  };
+  std::vector<Task<>> questions;
+  for (auto& [node, senders] : watermark.holds().silent_senders(asked_at))
+    questions.push_back(ask(node, {std::move(senders)}));
+  co_await when_all(runtime_, std::move(questions));
+  co_await sleep(runtime_, kFollowPeriod / 2);
+  term.is_asking = false;
 }
 
 // Returns whether it is one, and all who must know of it first do.
@@ -282,23 +303,35 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
   return reading;
 }
 
+// The next leader must know of a write that begins on the answer to this report. Nor may it take one that was
+// answered for one that is running, and name it in finals.
+bool ClockReplica::must_log_writes(const FeedReport& report) const {
+  // On a full disk nothing can be committed, and deletions must go on.
+  if (!group_->group().has_room()) return false;
+  const Timestamp needed = term_->timekeeper.watermark().holds().writes_before(report);
+  const Timestamp committed = committed_.writes_before(report.sender);
+  const Timestamp proposed = term_->timekeeper.record().writes_before(report.sender);
+  if (needed == kBeginningOfTime) return std::max(committed, proposed) > needed;
+  return has_layout_8() && std::min(committed, proposed) < needed;
+}
+
 Task<ReportFeed::Reply> ClockReplica::serve(ReportFeed request) {
   const std::shared_ptr<Term> term = wake();
   const std::optional<Moment> now = co_await await_moment(term);
   if (!now) co_return redirect<ReportFeed::Reply>();
   FeedReport& report = request.report;
+  const consensus::Term own_term = group_->group().term();
+  if (report.term.value_or(own_term) != own_term)
+    co_return ReportFeed::Reply{ReportReceipt{.term = own_term}};
   const bool was_packed = layout_7::unpack_waiting(report);
   ReportReceipt receipt = term->timekeeper.hear(report, *now);
+  receipt.term = own_term;
   if (was_packed) layout_7::pack_deferred(receipt);
   if (!std::exchange(term->has_news, true)) news_.notify();
 
   // A sender starts writing on this answer, so the next leader must know to wait for it.
   const bool opens = report.opens && !committed_.is_open(report.feed);
-  // Nor may the next leader take a write that was answered for one that is running, and name it in finals.
-  const bool ends_logged_writes = report.running.empty() && group_->group().has_room() &&
-                                  (committed_.writing_senders.contains(report.sender) ||
-                                   term->timekeeper.record().writing_senders.contains(report.sender));
-  receipt.committed = request.durable || opens || ends_logged_writes;
+  receipt.committed = request.durable || opens || must_log_writes(report);
   if (receipt.committed && !co_await commit_soon(term)) co_return redirect<ReportFeed::Reply>();
   co_return ReportFeed::Reply{std::move(receipt)};
 }

@@ -45,6 +45,7 @@ class ClockReplica : private consensus::SmallMachine {
     Instant needed_at = began_at;    // By a caller, or by a node that may not rest.
     // While the clock rests it has no rounds, and this is its answer.
     std::optional<ClockReading> resting_reading;
+    bool is_asking = false;  // See ask_after_writes().
 
     void hear_options(const ViewDemands& views);
   };
@@ -56,6 +57,8 @@ class ClockReplica : private consensus::SmallMachine {
 
   Task<> keep_time();
   Task<> rest(Term& term);
+  Task<> ask_after_writes(Term& term);
+  bool must_log_writes(const FeedReport& report) const;
   Task<bool> report_loss();
   // Each gives nothing, or false, if `term` ends first.
   Task<std::optional<Moment>> await_moment(std::shared_ptr<Term> term);

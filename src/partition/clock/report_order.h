@@ -1,6 +1,7 @@
 // A report that waited behind a cut link can reach the clock after later ones that took another way. What it
 // says of running writes is then out of date: it lists some that have ended, and lacks some that have begun.
-// So each report has its sender's age, by which the clock tells their order.
+// So each report has its sender's age, by which the clock tells their order. A leader does not know the ages
+// that earlier ones have heard, so it hears only reports that were made in its own term: FeedReport::term.
 #pragma once
 
 #include "partition/clock/protocol.h"

@@ -15,6 +15,7 @@ class Timekeeper {
 
   const ClockRecord& record() const { return *record_; }
   Restatements& restatements() { return restatements_; }
+  Watermark& watermark() { return watermark_; }
 
   // Both throw Error on a request that is refused whole.
   ReportReceipt hear(const FeedReport& report, const Moment& moment) {

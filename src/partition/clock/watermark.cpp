@@ -11,6 +11,8 @@ using Standing = ClockRecord::Standing;
 
 // The newest holds may not have been replicated, so a new leader gives senders this long to renew them.
 constexpr Duration kHoldRenewal = 600ms;
+// A feed whose records are this close to the cluster's clock is live.
+constexpr Duration kLiveWithin = 1min;
 // Longer than a delayed report can take, which would open a forgotten feed anew.
 constexpr Duration kCloseRemembered = 10min;
 
@@ -51,7 +53,7 @@ Watermark::Watermark(ClockRecord& record, const ConfirmedTime& time, Instant now
     : record_(record),
       present_(time),
       holds_renewed_at_(record_.unnamed ? now + kHoldRenewal : now),
-      holds_(record_.holding_senders, record_.writing_senders, now),
+      holds_(record_.holding_senders, record_.writing_senders, record_.writer_details, now),
       delivered_at_(now) {
   for (const auto& [name, feed] : record_.feeds) {
     if (feed.is_leased && feed.state != FeedState::kClosed) lease_renewed_at_[name] = now;
@@ -63,7 +65,7 @@ Watermark::Watermark(ClockRecord& record, const ConfirmedTime& time, Instant now
 void Watermark::advance(const Moment& moment) {
   holds_.expire(moment.now, moment.options.feed_timeout);
   record_.holding_senders = holds_.holding_senders(moment.options, moment.now);
-  record_.writing_senders = holds_.writing_senders();
+  std::tie(record_.writing_senders, record_.writer_details) = holds_.writing_senders();
   end_leases(moment.now);
   for (ClockRecord::Feed& feed : std::views::values(record_.feeds)) {
     if (moment.options.allowed_lateness && feed.standing == Standing::kBehind)
@@ -77,8 +79,10 @@ ReportReceipt Watermark::hear(const FeedReport& report, const Moment& moment) {
   if (take_word(report, moment)) {
     receipt.deferred = hear_of_writes(report, moment);
     receipt.refusals = hear_of_progress(report, moment);
+    receipt.live_from = hear_of_live_rows(report);
   } else if (const auto known = record_.feeds.find(report.feed);
-             known != record_.feeds.end() && known->second.state == FeedState::kSilent) {
+             holds_.knows(report) ||
+             (known != record_.feeds.end() && known->second.state == FeedState::kSilent)) {
     hear_of_writes(report, moment);  // Another sender may yet wake the feed, and pass them.
   }
   // The next write may begin before the next round, and so may the one after it.
@@ -90,9 +94,11 @@ ReportReceipt Watermark::hear(const FeedReport& report, const Moment& moment) {
 
 void Watermark::hear(const UnheardWrites& writes, Instant now) {
   for (const UnheardWrite& write : writes) {
-    // The watermark waits for such a feed's progress anyway, or finals name it.
+    // The watermark waits for the progress of a feed's own process anyway, or finals name it. A client may
+    // report progress through another node.
     const auto known = record_.feeds.find(write.feed);
-    if (known != record_.feeds.end() && known->second.state != FeedState::kClosed) continue;
+    if (write.node.empty() && known != record_.feeds.end() && known->second.state != FeedState::kClosed)
+      continue;
     Absence passed = holds_.hear(write, now, record_.marks.watermark.value_or(kBeginningOfTime));
     if (record_.marks.sealing) add_ended_absence(std::move(passed));
   }
@@ -129,20 +135,12 @@ bool Watermark::take_word(const FeedReport& report, const Moment& moment) {
 }
 
 std::set<uint64_t> Watermark::hear_of_writes(const FeedReport& report, const Moment& moment) {
-  std::optional<Timestamp> history_before = record_.marks.watermark;
-  if (report.feed.empty()) {
-    // A stream that the watermark is passing has not become a load of history by that.
-    for (const Absence& absence : record_.marks.absences) {
-      if (absence.through == record_.marks.watermark && absence.feed == Holds::kWrites)
-        history_before = absence.after;
-    }
-  } else if (const ClockRecord::Feed& feed = record_.feeds.at(report.feed); feed.counts()) {
-    if (!report.failed.empty() && holds_.was_overtaken(report) && feed.progress)
-      add_ended_absence({report.feed, record_.marks.watermark.value_or(kBeginningOfTime), *feed.progress});
-    if (report.has_progress()) holds_.note_progress(report, feed.progress);
+  if (const auto feed = record_.feeds.find(report.feed);
+      feed != record_.feeds.end() && feed->second.counts()) {
+    if (!report.failed.empty() && holds_.was_overtaken(report)) mark_overtaken(report.feed, {});
+    if (report.has_progress()) holds_.note_progress(report, feed->second.progress);
   }
-  return holds_.hear(report, moment.now, moment.options, record_.marks.watermark.value_or(kBeginningOfTime),
-                     history_before);
+  return holds_.hear(report, moment.now, moment.options, record_.marks.watermark);
 }
 
 Refusals Watermark::hear_of_progress(const FeedReport& report, const Moment& moment) {
@@ -177,22 +175,65 @@ Refusals Watermark::hear_of_progress(const FeedReport& report, const Moment& mom
   return refusals;
 }
 
+// Returns ReportReceipt::live_from.
+std::optional<Timestamp> Watermark::hear_of_live_rows(const FeedReport& report) {
+  if (report.feed.empty()) return std::nullopt;
+  ClockRecord::Feed& feed = record_.feeds.at(report.feed);
+  feed.has_live_rows |= report.has_live_rows;
+  if (feed.has_live_rows || feed.standing == Standing::kHasKeptUp) return std::nullopt;
+  return feed.live_from;
+}
+
+void Watermark::note_ended(const std::set<uint64_t>& senders, Instant asked_at) {
+  for (const Absence& overtaken : holds_.note_ended(senders, asked_at))
+    mark_overtaken(overtaken.feed, {overtaken.after, overtaken.through});
+}
+
+// A request has ended without these times, which its feed's progress may have passed meanwhile.
+void Watermark::mark_overtaken(const std::string& name, TimeRange times) {
+  const auto feed = record_.feeds.find(name);
+  if (feed == record_.feeds.end() || !feed->second.counts() || !feed->second.progress) return;
+  add_ended_absence({name, std::max(times.begin, record_.marks.watermark.value_or(kBeginningOfTime)),
+                     std::min(times.end, *feed->second.progress)});
+}
+
 void Watermark::judge_standing(const FeedReport& report, const Moment& moment) {
   ClockRecord::Feed& feed = record_.feeds.at(report.feed);
   if (feed.standing == Standing::kHasKeptUp) return;
-  const std::optional<Timestamp> watermark = record_.marks.watermark;
+  const Timestamp live = std::max(record_.marks.watermark.value_or(kBeginningOfTime), feed.live_from);
   std::optional<Timestamp> reached = report.event_time;
   if (!report.times.empty()) raise(reached, TimeSample(report.times).median());
   if (!report.stated.empty()) raise(reached, *report.stated.rbegin());
   if (report.caught_up_ago || moment.options.allowed_lateness) reached = kEndOfTime;
 
   if (reached) {
-    feed.standing = reached < watermark ? Standing::kBehind : Standing::kHasKeptUp;
+    feed.standing = reached < live ? Standing::kBehind : Standing::kHasKeptUp;
   } else if (!report.typical.empty()) {
     // A request that is still running may yet go back.
-    feed.standing = report.typical.begin()->second < watermark ? Standing::kBehind : Standing::kUnknown;
+    feed.standing = report.typical.begin()->second < live ? Standing::kBehind : Standing::kUnknown;
   }
-  raise(feed.progress, watermark);
+  raise(feed.progress, record_.marks.watermark);
+}
+
+// A load that opened before the table had a watermark has only kept up with itself. It is judged again by the
+// first feed that is live. Finals name it from then on, since the watermark may pass any of its rows.
+void Watermark::judge_first_loads(const Moment& moment) {
+  const auto is_unjudged = [&](const std::string& name) {
+    return record_.feeds.at(name).live_from == kBeginningOfTime;
+  };
+  auto loads = std::views::keys(lease_renewed_at_) | std::views::filter(is_unjudged);
+  if (loads.empty() || moment.options.allowed_lateness || !moment.knows_time()) return;
+  const Timestamp present = moment.cluster_time - moment.options.lateness - kLiveWithin;
+  const auto is_live = [&](const ClockRecord::Feed& feed) {
+    return feed.counts() && !feed.is_leased && feed.progress >= present;
+  };
+  if (std::ranges::none_of(std::views::values(record_.feeds), is_live)) return;
+  for (const std::string& name : loads) {
+    ClockRecord::Feed& load = record_.feeds.at(name);
+    load.live_from = present;
+    load.has_live_rows = true;
+    load.standing = Standing::kUnknown;
+  }
 }
 
 // Every step of progress that passes a stalled request is marked here, so the mark ends where that does.
@@ -224,7 +265,11 @@ void Watermark::open(const std::string& name, Instant now) {
   end_absences_of(name);
   // What a closed feed promised ended with it. A silent one takes up where it left off.
   if (feed.state == FeedState::kClosed) feed.progress.reset();
-  if (is_new || feed.state == FeedState::kClosed) feed.standing = Standing::kUnknown;
+  if (is_new || feed.state == FeedState::kClosed) {
+    feed.standing = Standing::kUnknown;
+    feed.live_from = record_.marks.watermark.value_or(kBeginningOfTime);
+    feed.has_live_rows = false;
+  }
   feed.state = FeedState::kOpen;
   closed_at_.erase(name);
   raise(feed.progress, record_.marks.watermark);
@@ -245,7 +290,7 @@ void Watermark::add_absences(const std::vector<std::string>& names, Timestamp th
     if (absence.through == kEndOfTime) absent.insert(absence.feed);
   }
   for (const std::string& name : names) {
-    if (record_.feeds.at(name).standing == Standing::kBehind) continue;
+    if (record_.feeds.at(name).has_only_history()) continue;
     const Timestamp after = absent_after(name);
     // An absence without an end may get one before `through`.
     if (after < through && (through < kEndOfTime || !absent.contains(name)))
@@ -271,8 +316,7 @@ void Watermark::add_ended_absence(Absence absence) {
 }
 
 void Watermark::mark_incomplete(const std::string& name, Timestamp through) {
-  if (record_.feeds.at(name).standing != Standing::kBehind)
-    add_ended_absence({name, absent_after(name), through});
+  if (!record_.feeds.at(name).has_only_history()) add_ended_absence({name, absent_after(name), through});
 }
 
 void Watermark::end_absences(const std::function<bool(const Absence&)>& is_back) {
@@ -303,13 +347,15 @@ void Watermark::move_watermark(std::optional<Timestamp> to) {
     const ClockRecord::Feed& feed = record_.feeds.at(absence.feed);
     return !feed.counts() || feed.progress >= record_.marks.watermark;
   });
+  const TimeRange crossed{record_.marks.watermark.value_or(kBeginningOfTime), *to};
   std::vector<std::string> passed;
   for (const auto& [name, feed] : record_.feeds) {
     if (feed.counts() && feed.progress < to) passed.push_back(name);
+    if (feed.state == FeedState::kOpen && !feed.counts() && !feed.has_only_history())
+      add_ended_absence({name, crossed.begin, crossed.end});
   }
   add_absences(passed);
-  for (Absence& absence : holds_.passed_in({record_.marks.watermark.value_or(kBeginningOfTime), *to}))
-    add_ended_absence(std::move(absence));
+  for (Absence& absence : holds_.passed_in(crossed)) add_ended_absence(std::move(absence));
   record_.marks.watermark = to;
 }
 
@@ -429,7 +475,7 @@ void Watermark::close(const std::string& name, Instant now) {
   record_.feeds.at(name).state = FeedState::kClosed;
   activity_.erase(name);
   with_new_times_.erase(name);
-  holds_.forget(name);
+  holds_.note_closed(name);
 }
 
 // A load with too few records for a median of its own takes one together with the loads before it.
@@ -457,6 +503,7 @@ void Watermark::defer_last_median(const std::string& name, const Moment& moment)
 void Watermark::follow_feeds(const Moment& moment) {
   was_held_ = holds_.pins(record_.marks.watermark);
   give_up_on_stand_ins(moment);
+  judge_first_loads(moment);
   std::optional<Timestamp> watermark;
   if (moment.partitions_available) {
     raise(record_.reached_by_closed, std::exchange(record_.deferred_by_closed, std::nullopt));
@@ -468,7 +515,11 @@ void Watermark::follow_feeds(const Moment& moment) {
       watermark = floor_to(present_.at(moment) - moment.options.lateness, 500ms);
     }
   }
-  raise(watermark, least_progress());
+  const std::optional<Timestamp> least = least_progress();
+  raise(watermark, least);
+  if (least && !record_.marks.watermark &&
+      std::ranges::any_of(std::views::values(record_.feeds), &ClockRecord::Feed::counts))
+    holds_.note_first_progress(*least, moment.now);
   const std::optional<Timestamp> allowed =
       holds_.allow(record_.marks.watermark, watermark, moment.now, moment.options.feed_timeout);
   if (moment.now >= holds_renewed_at_) move_watermark(allowed);

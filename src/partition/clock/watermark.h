@@ -26,6 +26,9 @@ class Watermark {
   void hear(const UnheardWrites& writes, Instant now);
   void advance(const Moment& moment);
   bool waits_for_writes() const { return waits_for_writes_; }
+  Holds& holds() { return holds_; }
+  // As in Holds.
+  void note_ended(const std::set<uint64_t>& senders, Instant asked_at);
 
   void apply(const ClockCommand::OpenFeed& command, const Moment& moment);
   void apply(const ClockCommand::CloseFeed& command, const Moment& moment);
@@ -46,7 +49,9 @@ class Watermark {
   std::set<uint64_t> hear_of_writes(const FeedReport& report, const Moment& moment);
   Refusals hear_of_progress(const FeedReport& report, const Moment& moment);
   void open(const std::string& name, Instant now);
+  std::optional<Timestamp> hear_of_live_rows(const FeedReport& report);
   void judge_standing(const FeedReport& report, const Moment& moment);
+  void judge_first_loads(const Moment& moment);
   void raise_progress(const std::string& name, Timestamp to, std::optional<Timestamp> incomplete_through);
   void follow_median(const std::string& name, Timestamp median, const Moment& moment);
   void close(const std::string& name, Instant now);
@@ -59,6 +64,7 @@ class Watermark {
   void move_watermark(std::optional<Timestamp> to);
   void add_absences(const std::vector<std::string>& names, Timestamp through = kEndOfTime);
   void add_ended_absence(Absence absence);
+  void mark_overtaken(const std::string& name, TimeRange times);
   void mark_incomplete(const std::string& name, Timestamp through);
   Timestamp absent_after(const std::string& name) const;
   void end_absences(const std::function<bool(const Absence&)>& is_back);

@@ -19,6 +19,7 @@ struct UnheardWrite {
   Duration senders_age{};  // Orders it among the sender's reports. See ReportOrder.
   // Set by a partition that has taken the rows before the clock answered: the watermark, as far as it knew.
   Timestamp taken_at = kEndOfTime;
+  std::string node;  // The address of the node that sends it, for a client. Otherwise empty.
 
   bool operator==(const UnheardWrite&) const = default;
 };

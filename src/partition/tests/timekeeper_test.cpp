@@ -519,6 +519,79 @@ TEST_F(LoadingHistory, ARunningRequestHoldsNothingWhileItIsBehind) {
   EXPECT_EQ(marks().watermark, at(3'000));
 }
 
+TEST_F(LoadingHistory, AnUnnamedWriteIsJudgedByTheWatermarkAtItsStart) {
+  const FeedReport running{.sender = 7, .running = {1}, .typical = {{1, at(1'500)}}};
+  hear(running);
+  perform(ClockCommand::Seal{at(2'000)});
+  hear(running);
+  state("live", 3'000);
+  EXPECT_EQ(marks().watermark, at(2'000));
+}
+
+TEST_F(LoadingHistory, FinalsNameAnUnnamedOneAlsoAfterAFailover) {
+  hear({.sender = 7, .running = {1}, .typical = {{1, at(100)}}});
+  state("live", 2'000);
+  fail_over();
+  wait(1s);
+  state("live", 3'000);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{kWrites, at(1'000), at(3'000)}));
+}
+
+TEST_F(LoadingHistory, FinalsNameAFeedOnceItHasHadALiveRow) {
+  send("history", std::vector<int64_t>(5, 100));
+  state("live", 2'000);
+  EXPECT_EQ(keeper_->hear({.feed = "history"}, moment_).live_from, at(1'000));
+  hear({.feed = "history", .has_live_rows = true});
+  fail_over();
+  state("live", 3'000);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{"history", at(2'000), at(3'000)}));
+}
+
+class ASilentNode : public TimekeeperTest {
+ protected:
+  ASilentNode() {
+    moment_.options.feed_timeout = 5min;
+    moment_.options.allowed_lateness.reset();
+    state("north", 100);
+    hear(kRunning);
+    wait(1min);
+    state("north", 200);
+  }
+
+  const FeedReport kRunning{.sender = 7, .running = {1}, .typical = {{1, at(150)}}, .node = "a:1"};
+};
+
+TEST_F(ASilentNode, ItsWriteIsNamedUntilTheTimeout) {
+  wait(5min);
+  state("north", 300);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{kWrites, at(100), at(200)}));
+}
+
+TEST_F(ASilentNode, ItsWriteHoldsTheWatermarkAgainOnceItIsBack) {
+  hear(kRunning);
+  state("north", 300);
+  EXPECT_EQ(marks().watermark, at(200));
+}
+
+TEST_F(ASilentNode, ItsWriteIsNamedNoMoreOnceItSaysThatItHasNone) {
+  fail_over();
+  wait(1s);
+  EXPECT_THAT(keeper_->watermark().holds().silent_senders(moment_.now),
+              ElementsAre(testing::Pair("a:1", ElementsAre(7))));
+  keeper_->watermark().note_ended({7}, moment_.now);
+  state("north", 300);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{kWrites, at(100), at(200)}));
+}
+
+TEST_F(ASilentNode, AnAnswerThatAReportHasOvertakenEndsNothing) {
+  const Instant asked_at = moment_.now;
+  pass(1s);
+  hear(kRunning);
+  keeper_->watermark().note_ended({7}, asked_at);
+  state("north", 300);
+  EXPECT_EQ(marks().watermark, at(200));
+}
+
 TEST_F(LoadingHistory, NoFinalNamesAFeedThatFallsSilentWhileItIsBehind) {
   send("history", {100});
   for (int64_t second = 0; second < 20; ++second, pass(1s)) state("live", 2'000 + second);
@@ -820,6 +893,13 @@ TEST_F(OneFeedOnTwoNodes, OrItsNodeStopsReporting) {
   state("f", 200);
   wait(4s);
   EXPECT_THAT(marks().absences, ElementsAre(Absence{"f", at(100), at(200)}));
+}
+
+TEST_F(OneFeedOnTwoNodes, OneWhoseRowsHaveAllArrivedIsNamedAsFarAsTheyGo) {
+  hear({.feed = "f", .sender = 7, .running = {1}, .ends = {{1, at(150)}}});
+  state("f", 200);
+  wait(4s);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{"f", at(100), at(150)}));
 }
 
 TEST_F(OneFeedOnTwoNodes, ARequestThatIsSentAgainAfterItFailedLeavesNoName) {

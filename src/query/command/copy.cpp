@@ -156,6 +156,7 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
     options.zone = zone_by_table(session.settings, target.stream->options.zone);
   }
   std::unique_ptr<Writer> writer = co_await open_writer(session, target);
+  co_await writer->ask_to_begin();
   co_return std::make_unique<CopyIn>(session, std::move(writer), target, std::move(listed),
                                      std::move(defaults), std::move(options));
 }

@@ -43,7 +43,8 @@ void check_sizes(const Batch& before, const Batch& after) {
 
 using EditResult = std::expected<feed::Edited, std::exception_ptr>;
 
-Task<> run_edit(Task<feed::Edited> edit, Future<EditResult> result, Signal& ended) {
+Task<> run_edit(Task<feed::Edited> edit, std::shared_ptr<feed::Request> /*held*/, Future<EditResult> result,
+                Signal& ended) {
   try {
     result.set(co_await edit);
   } catch (...) {
@@ -54,11 +55,12 @@ Task<> run_edit(Task<feed::Edited> edit, Future<EditResult> result, Signal& ende
 
 // What has been sent cannot be called back, so the session learns its outcome even if this is cancelled.
 Task<feed::Edited> edit_in(SessionState& session, partition::TablePtr table, feed::Edits edits,
-                           Instant deadline) {
+                           std::shared_ptr<feed::Request> request, Instant deadline) {
+  edits.unheard = request->unheard();
   Runtime& runtime = session.engine.runtime();
   const Future<EditResult> ended(runtime);
   Task<feed::Edited> edit = feed::edit(session.engine.router(), std::move(table), std::move(edits), deadline);
-  session.edits.spawn(run_edit(std::move(edit), ended, session.edit_ended));
+  session.edits.spawn(run_edit(std::move(edit), std::move(request), ended, session.edit_ended));
   EditResult result = co_await ended;
   if (!result) std::rethrow_exception(result.error());
   co_return std::move(*result);
@@ -122,6 +124,10 @@ Task<KeptRows> RecordEditor::plan(Rowset& changes) {
       check_sizes(part_of(*batch, 0), part_of(*batch, 1));
     }
     if (kind_ == Kind::kUpdate) batch = without_unchanged(*batch);
+    for (const int64_t time : batch->columns[table_->event_time].as<int64_t>()) {
+      planned_times_ = {std::min(planned_times_.begin, timestamp(time)),
+                        std::max(planned_times_.end, timestamp(time) + 1us)};
+    }
     co_await kept.add(std::move(*batch));
   }
   co_return kept;
@@ -229,6 +235,7 @@ Error RecordEditor::refusal(EditOutcome outcome) const {
 }
 
 Task<KeptRows> RecordEditor::apply(KeptRows changes) {
+  if (!changes.empty()) co_await request_->announce();
   KeptRows stale(session_);
   Signal ended_one(session_.engine.runtime());
   const auto memory = std::make_shared<QueryMemory>(session_.engine.pool, Allowance());
@@ -271,7 +278,8 @@ Task<Batch> RecordEditor::send(Batch changes) {
     feed::Edits edits{.expected = part_of(changes, 0), .epoch = table_->epoch};
     if (kind_ != Kind::kDelete) edits.replacements = part_of(changes, 1);
     sent_ += changes.rows;
-    const feed::Edited edited = co_await edit_in(session_, table_, std::move(edits), next_deadline());
+    const feed::Edited edited =
+        co_await edit_in(session_, table_, std::move(edits), request_, next_deadline());
     const auto with = [&](EditOutcome outcome) {
       return rows_where(changes.rows, [&](size_t row) { return edited.outcomes[row] == outcome; });
     };

@@ -42,8 +42,10 @@ class RecordEditor {
  public:
   enum class Kind : uint8_t { kUpdate, kUpsert, kDelete };
 
-  RecordEditor(SessionState& session, partition::TablePtr table, Kind kind)
-      : session_(session), table_(std::move(table)), kind_(kind) {}
+  // `request` holds the watermark for the changes, and lives as long as any is under way.
+  RecordEditor(SessionState& session, partition::TablePtr table, Kind kind,
+               std::shared_ptr<feed::Request> request)
+      : session_(session), table_(std::move(table)), kind_(kind), request_(std::move(request)) {}
   RecordEditor(const RecordEditor&) = delete;
   ~RecordEditor() {
     if (sent_ > 0) session_.note_write();
@@ -57,6 +59,8 @@ class RecordEditor {
   // Gives back those whose records somebody else has changed since.
   Task<KeptRows> apply(KeptRows changes);
 
+  // From the earliest record that has been planned to just past the latest.
+  TimeRange planned_times() const { return planned_times_; }
   // Of the records that are now as the statement wants them.
   uint64_t count() const { return count_; }
 
@@ -76,6 +80,8 @@ class RecordEditor {
   SessionState& session_;
   partition::TablePtr table_;
   Kind kind_;
+  std::shared_ptr<feed::Request> request_;
+  TimeRange planned_times_{kEndOfTime, kBeginningOfTime};
   partition::Limits limits_;
   std::optional<Instant> first_sent_at_;
   uint64_t count_ = 0;

@@ -7,6 +7,7 @@
 #include "query/bind/change.h"
 #include "query/command/reference_table.h"
 #include "query/parse/errors.h"
+#include "query/plan/scan_bounds.h"
 
 namespace millrace::query {
 namespace {
@@ -28,20 +29,37 @@ Task<uint64_t> change_rows(SessionState& session, const Environment& environment
   co_return count;
 }
 
+// The event times that the statement's own conditions leave.
+TimeRange times_chosen(const RecordChanges& changes, const partition::TableDef& table) {
+  std::vector<Expr> terms;
+  for (const Op& op : changes.plan.ops | std::views::take(changes.joining_ops)) {
+    if (const auto* filter = std::get_if<Filter>(&op))
+      std::ranges::move(expr::conjuncts(filter->condition), std::back_inserter(terms));
+  }
+  return take_time_range(terms, table.event_time);
+}
+
 // As in PostgreSQL, a record that somebody changes meanwhile is judged again, by its new values.
 Task<uint64_t> change_records(SessionState& session, Target target, RecordChanges changes, PlanTraits traits,
                               bool deletes) {
   const partition::TablePtr table = co_await ready_for_records(session, target.stream);
   // A table that the transaction has only now saved has another id, and no records.
   if (table->id != target.stream->id) co_return 0;
-  RecordEditor editor(session, table, deletes ? RecordEditor::Kind::kDelete : RecordEditor::Kind::kUpdate);
+  const std::shared_ptr<feed::Request> request = co_await begin_edits(session, table);
+  std::shared_ptr<void> expected = request->expect(times_chosen(changes, *table));
+  request->end_input();
+  co_await request->announce();
+  RecordEditor editor(session, table, deletes ? RecordEditor::Kind::kDelete : RecordEditor::Kind::kUpdate,
+                      request);
   const bool repeats_safely =
       deletes && tables_read(changes.plan).count(table->id) == 1 && !session.effects.has_read(table->id);
   session.effects.describe_statement({.repeats_safely = repeats_safely, .is_load = false});
   Rowset all(session, changes.plan, traits);
   if (repeats_safely) session.effects.forget_read(table->id);
 
-  KeptRows stale = co_await editor.apply(co_await editor.plan(all));
+  KeptRows planned = co_await editor.plan(all);
+  expected = request->expect(editor.planned_times());
+  KeptRows stale = co_await editor.apply(std::move(planned));
   while (const std::optional<Batch> some = co_await stale.take()) {
     const Batch records =
         co_await find_records(session.engine.router(), table, editor.part_of(*some, 0), kWritePatience);
@@ -49,6 +67,7 @@ Task<uint64_t> change_records(SessionState& session, Target target, RecordChange
     KeptRows again = co_await editor.apply(co_await editor.plan(rechecked));
     while (std::optional<Batch> still = co_await again.take()) co_await stale.add(std::move(*still));
   }
+  co_await request->finish({feed::Progress::Kind::kUnchanged});
   co_return editor.count();
 }
 

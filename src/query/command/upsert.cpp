@@ -155,13 +155,14 @@ Task<> see_out(std::shared_ptr<Writer> writer, Signal& ended) {
 // A row whose key somebody changes meanwhile starts again in the next round.
 Task<uint64_t> upsert_records(SessionState& session, const Upsert& upsert) {
   session.effects.describe_statement({.repeats_safely = false, .is_load = false});
-  RecordEditor editor(session, upsert.target.stream, RecordEditor::Kind::kUpsert);
   const auto shared_rows = std::make_shared<KeptRows>(session);  // The writer may outlast the statement.
   KeptRows& rows = *shared_rows;
   // It holds the watermark from here on, as any INSERT does while its query runs.
   const std::shared_ptr<Writer> writer = co_await open_writer(
       session, upsert.target,
       [shared_rows](Batch met) { return shared_rows->add(flagged_as_last(std::move(met))); });
+  RecordEditor editor(session, upsert.target.stream, RecordEditor::Kind::kUpsert,
+                      {writer, writer->request()});
   for (Rowset given(session, upsert.rows, upsert.traits);
        std::optional<Batch> batch = co_await given.next();) {
     writer->foresee(*batch);

@@ -16,6 +16,16 @@ using partition::Outcome;
 
 constexpr size_t kWritesInFlightMax = 8;
 
+feed::Purpose purpose_of(const SessionState& session) {
+  return session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver;
+}
+
+// Null unless the statement is a part of one.
+feed::Transaction* transaction_on(SessionState& session, partition::TableId table) {
+  const auto hold = session.holds.find(table);
+  return hold == session.holds.end() ? nullptr : &hold->second;
+}
+
 bool has_right(const SessionState& session, Right right, const partition::TableDef& table) {
   return session.engine.catalog.state()->allows(session.login.user, right, table.id);
 }
@@ -41,7 +51,7 @@ class StreamWriter : public Writer {
              .keeps_conflicts_out = take_conflicts_ != nullptr,
              .doubts_positions = target.may_be_stale,
              .author = session.audit.author()},
-            session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver)),
+            purpose_of(session))),
         ended_one_(session.engine.runtime()) {
     request_.gather();
     if (feed::Transaction* whole = transaction()) whole->note_begin(request_);
@@ -84,7 +94,9 @@ class StreamWriter : public Writer {
                  bytes);
   }
 
+  Task<> ask_to_begin() override { return request_.ask_to_begin(); }
   std::shared_ptr<void> note_wait() override { return request_.note_wait(); }
+  feed::Request* request() override { return &request_; }
 
   Task<uint64_t> finish() override {
     request_.end_input();
@@ -106,11 +118,7 @@ class StreamWriter : public Writer {
   }
 
  private:
-  // Null unless the statement is a part of one.
-  feed::Transaction* transaction() const {
-    const auto hold = session_.holds.find(request_.table()->id);
-    return hold == session_.holds.end() ? nullptr : &hold->second;
-  }
+  feed::Transaction* transaction() const { return transaction_on(session_, request_.table()->id); }
 
   Task<std::vector<Outcome>> pass_on_conflicts(Batch rows, Task<std::vector<Outcome>> sent) const {
     std::vector<Outcome> outcomes = co_await sent;
@@ -133,7 +141,6 @@ class StreamWriter : public Writer {
                 std::shared_ptr<void> expected) {
     try {
       co_await write;
-      if (feed::Transaction* whole = transaction()) whole->note_write(request_);
       if (request_.tally().stored() + request_.tally()[Outcome::kUnacknowledged] > 0) session_.note_write();
     } catch (...) {
       failure_ = std::current_exception();
@@ -287,6 +294,14 @@ Task<partition::TablePtr> ready_for_records(SessionState& session, partition::Ta
   session.check_writable();
   if (!session.draft.defines(table->id)) co_return table;
   co_return co_await session.commit_definition(table);
+}
+
+Task<std::shared_ptr<feed::Request>> begin_edits(SessionState& session, partition::TablePtr table) {
+  co_await hold_watermark(session, table);
+  auto request =
+      std::make_shared<feed::Request>(session.engine.feeds.begin(table, "", {}, purpose_of(session)));
+  if (feed::Transaction* whole = transaction_on(session, table->id)) whole->note_begin(*request);
+  co_return request;
 }
 
 Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,

@@ -39,8 +39,11 @@ class Writer {
   // end_input() says that no others will be written. That lets the watermark come up to the earliest.
   virtual void foresee(const Batch& /*rows*/) {}
   virtual void end_input() {}
-  // As feed::Request::note_wait().
+  // These two are as in feed::Request.
+  virtual Task<> ask_to_begin() { co_return; }
   virtual std::shared_ptr<void> note_wait() { return nullptr; }
+  // For a statement that also edits records. Null for a reference table.
+  virtual feed::Request* request() { return nullptr; }
   // Until every row so far has one.
   virtual Task<> await_outcomes() { co_return; }
   // Returns the number of rows that are in the table. Throws, or warns, if that is not all of them.
@@ -52,6 +55,9 @@ class Writer {
 using TakeConflicts = std::function<Task<>(Batch)>;
 Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
                                           TakeConflicts take_conflicts = nullptr);
+
+// For an UPDATE or DELETE, which holds the watermark as any write does.
+Task<std::shared_ptr<feed::Request>> begin_edits(SessionState& session, partition::TablePtr table);
 
 // Whether a statement may take that much for a further write, which only adds speed.
 bool can_spare(const SessionState& session, size_t bytes);

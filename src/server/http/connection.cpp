@@ -169,6 +169,8 @@ Task<Bytes> Connection::read_body(size_t wanted_bytes) {
   co_return std::exchange(body, {}).share();
 }
 
+bool Connection::has_whole_body() const { return parser_->is_done(); }
+
 uint64_t Connection::unread_bytes() const {
   if (!parser_ || !parser_->is_header_done() || parser_->is_done() || owes_continue_) return 0;
   const uint64_t left = parser_->content_length_remaining().value_or(0);

@@ -34,6 +34,9 @@ class Connection {
   Task<> stream(std::vector<std::string_view> pieces);
   Task<> end_stream();
 
+  // Whether the next read_body() tells the client to go ahead.
+  bool owes_continue() const { return owes_continue_; }
+  bool has_whole_body() const;
   // Of a body whose length was stated, and which the client is sending.
   uint64_t unread_bytes() const;
   bool has_responded() const { return state_ != State::kReading; }

@@ -171,7 +171,7 @@ class RecordsCall {
       : call_(call),
         expects_aside_(options.keep_invalid),
         table_(std::move(table)),
-        stream_(call.services.runtime, options, std::bind_front(&Connection::read_body, &call.connection),
+        stream_(call.services.runtime, options, std::bind_front(&RecordsCall::read_body, this),
                 [this] { return upload_.note_wait(); }),
         upload_(call.services.runtime,
                 call.services.feeds.begin(table_, call.request.parameter("feed").value_or(""),
@@ -222,6 +222,15 @@ class RecordsCall {
     terms.author = {call_.actor()};
     terms.arrived_at = call_.request.arrived_at;
     return terms;
+  }
+
+  Task<Bytes> read_body(size_t wanted_bytes) {
+    Connection& connection = call_.connection;
+    if (connection.owes_continue()) co_await upload_.ask_to_begin();
+    Bytes piece = co_await connection.read_body(wanted_bytes);
+    // Its client is keeping it waiting, so it is a stream.
+    if (piece.size() < wanted_bytes && !connection.has_whole_body()) upload_.stop_gathering();
+    co_return piece;
   }
 
   Task<> load() {
