@@ -69,7 +69,7 @@ A known write is told by two maps that reports already had: `earliest` and `typi
 
 ## Thresholds and exceptions, as built for 0.6
 
-These details were moved here from the manual. The source has the current values.
+These details were moved here from the manual. [Several have since been replaced](writes-are-known-first.md).
 
 ### Holds
 

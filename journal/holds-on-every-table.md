@@ -33,4 +33,4 @@ A load that is killed still loses its feed after 30 s, and finals name it.
 ## A load that begins before the first watermark (hold-1)
 
 Treating it as history was considered and not built. Finals come in order, and a write holds the watermark until it ends. A live final before that end therefore needs the load's windows to be final first, without the rows that are yet to come.
-Two days' files that are loaded side by side into a new table would get short finals in just that way. So it stays a known issue.
+Two days' files that are loaded side by side into a new table would get short finals in just that way. So it stayed a known issue, until [such finals named the load](bugs/hold-1-first-load-holds-live-finals.md).

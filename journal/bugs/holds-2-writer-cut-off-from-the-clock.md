@@ -52,7 +52,7 @@ A follower that takes over sealed panes makes no such pull. If it had been cut o
 
 A roll-up's saver had the same fault for empty windows. It saves the edges of each absence even without rows, so that a view on the roll-up can name the write once the clock has forgotten it, and it took those from the reading that it had begun with. It now reads the clock after the windows, if one of them was empty (`AreNamedByTheEmptyWindowsThatASaverWasWaitingFor`).
 
-**By design.** Until an upgrade is finalized, rows carry no sender. A sender that stays unheard and writes nothing for 30 s is forgotten, like any other.
+Until an upgrade is finalized, rows carry no sender. A model tester showed the bug on five real nodes of the preview of 0.6 (suspects-5), which lacked this fix. [Later](../writes-are-known-first.md) it was extended to edits, and to the requests of a named feed that is open.
 
 The tests are `AClockOnOtherNodes`, `AWriterThatNobodyHears` and `APartitionThatReachesTheClockSpeaksForAWriterThatDoesNot`, in `src/feed/tests/client_test.cpp`.
 

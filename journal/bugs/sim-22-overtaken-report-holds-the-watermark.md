@@ -6,5 +6,5 @@
 - **Second cause.** A silent sender holds for 3 s, but each new leader of the clock began them again, and a drain moved the clock every 2 s. That was also suspected of the long hold in [seed 448](sim-19-check-of-a-window-that-a-write-keeps-open.md).
 - **A wrong guess** was an unnamed `DELETE` that had just ended. The sender was a named feed's, but an inherited hold shows as an unnamed write.
 - **Fix.** Each report has its sender's age, and the clock ignores what an older one says of running writes (`partition/clock/report_order.h`). The clock's record has the patience that is left, in steps of 0.5 s.
-- **What remains.** The ages are not replicated. A node that has lost the clock and leads it again can take an overtaken report, until the sender's next one or the end of its patience.
+- **The rest.** The ages are not replicated, so a new leader could take an overtaken report. Now a report carries the term of its sender's last receipt, and a leader hears only those of its own term (`FeedTest.AReportFromAnEarlierTermEndsNoWrite`).
 - **Held by** `TimekeeperTest.AReportThatWasOvertakenNeitherEndsAWriteNorRevivesOne` and `FailoversDoNotProlongTheWaitForASenderThatHasDied`.
