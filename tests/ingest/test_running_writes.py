@@ -2,7 +2,7 @@
 
 import socket
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, contextmanager
 from itertools import count
 
@@ -105,8 +105,8 @@ def test_one_that_began_with_history_is_named_in_the_window_that_it_goes_on_to(m
 
 def test_a_feed_that_loads_history_is_named_from_its_first_live_row(meters: Meters) -> None:
     history = [reading(meter, 10) for meter in range(20)]
-    for second, live in (105, []), (505, [reading(1, 505)]):
-        meters.save(*history, *live, feed="archive")
+    for second, more in (105, 11), (505, 505):
+        meters.save(*history, reading(1, more), feed="archive")
         meters.save(reading(9, second), feed="north", progress=at(second + 395))
     assert [names_in_final(meters, end) for end in (110, 510)] == [None, "archive"]
 
@@ -139,7 +139,8 @@ def test_a_running_edit_holds_the_watermark(meters: Meters, statement: str) -> N
         try:
             eventually(is_held, 20)
         finally:
-            eventually(lambda: connection.cancel() or edit.done())
+            while not wait([edit], 0.1).done:
+                connection.cancel()
         assert isinstance(edit.exception(), psycopg.errors.QueryCanceled)
     meters.save(feed="north", progress=at(3500))
     meters.await_watermark(at(3500))
