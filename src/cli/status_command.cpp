@@ -85,7 +85,7 @@ std::string describe(const partition::ClockReading& reading, bool is_dimension) 
   if (!reading.unavailable.empty())
     text += fmt::format(", waiting for {} partitions", reading.unavailable.size());
   if (!is_dimension && !reading.is_time_confirmed())
-    text += ", waiting for a record or CALL confirm_time to confirm the time";
+    text += ", waiting for records or CALL confirm_time to confirm the time";
   if (!reading.retention_held_by.empty()) text += "; retention is held back by " + reading.retention_held_by;
   return text;
 }

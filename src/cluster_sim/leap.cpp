@@ -1,6 +1,7 @@
 #include "cluster_sim/leap.h"
 
 #include "cluster_sim/epilogue.h"
+#include "partition/clock/witnesses.h"
 
 namespace millrace::simulation {
 namespace {
@@ -31,7 +32,7 @@ class Leap : Epilogue {
     } else if (stage_.random.chance(0.5)) {
       sql(fmt::format("CALL confirm_time({})", literal(stage_.world.wall_time())));
     } else {
-      insert_idle();
+      confirm_by_records();
     }
     await_present();
     ++stage_.counters[is_outage ? "long_outages" : "leaps_of_most_clocks"];
@@ -41,6 +42,22 @@ class Leap : Epilogue {
   void insert_idle() {
     sql(fmt::format("INSERT INTO idle SELECT generate_series(1, {}), {}", kRecords,
                     literal(stage_.world.wall_time())));
+  }
+
+  void confirm_by_records() {
+    using partition::Witnesses;
+    insert_idle();
+    wait(Witnesses::kRounds * Witnesses::kRound + kClockError);
+    require(!is_confirmed(), "one request has confirmed the time");
+    for (size_t round = 0; !is_confirmed(); ++round) {
+      require(round < 3 * Witnesses::kRounds, "records do not confirm the time");
+      insert_idle();
+      wait(Witnesses::kRound + kClockError);
+    }
+  }
+
+  bool is_confirmed() {
+    return ask("SELECT count(*) FROM millrace.tables WHERE table_name LIKE '%idle' AND time_confirmed") == 1;
   }
 
   // Empty if it is NULL.

@@ -56,7 +56,9 @@ Request::Request(std::shared_ptr<ProgressReporter> reporter, partition::TablePtr
       table_(std::move(table)),
       sender_(reporter_->router(), table_, terms),
       number_(purpose == Purpose::kResend ? std::nullopt : std::optional(reporter_->begin(terms.arrived_at))),
-      is_of_node_(terms.authorise != nullptr) {}
+      is_of_node_(terms.authorise != nullptr) {
+  if (number_ && terms.has_cluster_times) reporter_->note_cluster_times(*number_);
+}
 
 Request::Request(Request&&) noexcept = default;
 

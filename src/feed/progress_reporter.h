@@ -53,6 +53,7 @@ class ProgressReporter {
   // Takes a write's records as evidence of how far the feed has come.
   void note_outcomes(uint64_t request, std::span<const int64_t> event_times,
                      std::span<const Outcome> outcomes);
+  void note_cluster_times(uint64_t request) { accounts_.at(request).times.has_cluster_times = true; }
   // Gives up that evidence, for report().
   partition::TimeSample take_times(uint64_t request);
   // Call before finish(). If the earlier requests had been silent for `timeout` when this one began, the feed

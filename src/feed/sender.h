@@ -35,6 +35,7 @@ struct Terms {
   // The definition may have been out of date from the start. A sender who knows that a column has been
   // dropped means other columns by the same positions, so the request fails if one turns out to be.
   bool doubts_positions = false;
+  bool has_cluster_times = false;       // As in partition::TimeSample.
   std::optional<audit::Author> author;  // Set on a node, whose audit log then has the corrections.
 };
 

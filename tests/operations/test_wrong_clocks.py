@@ -78,7 +78,7 @@ def test_fast_clocks_on_all_of_a_small_tables_nodes_delete_nothing(
     assert right[-1].sql("SELECT count(*) FROM t") == [(100,)]
 
 
-def test_retention_ignores_a_leap_until_a_record_confirms_it(make_cluster: Callable[..., Cluster]) -> None:
+def test_retention_ignores_a_leap_until_it_is_confirmed(make_cluster: Callable[..., Cluster]) -> None:
     cluster = form_with_records(make_cluster())
     set_shims(cluster.nodes, "clock_shift_s", 2 * 86_400)
     for _ in range(2):
@@ -87,6 +87,12 @@ def test_retention_ignores_a_leap_until_a_record_confirms_it(make_cluster: Calla
         assert cluster[0].sql("SELECT count(*) FROM t") == [(100,)]
         cluster.restart()
     cluster[0].sql("INSERT INTO t VALUES (0, now())")
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="your own watch"):
+        cluster[0].sql("CALL confirm_time(now())")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="leapt"):
+        cluster[0].sql("""CALL erase('t', '{"id": 1}')""")
+    assert cluster[0].sql("SELECT count(*) FROM t") == [(101,)]
+    cluster[0].sql(f"CALL confirm_time(to_timestamp({time.time() + 2 * 86_400}))")
     eventually(lambda: cluster[0].sql("SELECT count(*) FROM t") == [(1,)], 60)
 
 
@@ -108,9 +114,8 @@ def test_the_watermark_ignores_a_short_leap_that_spans_an_election(
     assert watermark.timestamp() < time.time() + 3600
 
 
-@pytest.mark.parametrize("confirmation", ["record", "operator"])
 def test_after_a_long_outage_an_idle_table_waits_until_the_time_is_confirmed(
-        make_cluster: Callable[..., Cluster], confirmation: str) -> None:
+        make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()
     form_with_shims(cluster)
     node = cluster[0]
@@ -127,33 +132,38 @@ def test_after_a_long_outage_an_idle_table_waits_until_the_time_is_confirmed(
     with pytest.raises(psycopg.errors.InvalidParameterValue, match="behind the cluster's clock"):
         node.sql(f"CALL confirm_time(to_timestamp({time.time()}))")
     assert node.sql(state) == [(False, False)]
-    if confirmation == "record":
-        node.sql("INSERT INTO t VALUES (0, now())")
-    else:
-        node.sql(f"CALL confirm_time(to_timestamp({time.time() + 3600}))")
-        audited = "SELECT outcome FROM millrace.audit_log WHERE action = 'CONFIRM_TIME'"
-        eventually(lambda: len(set(node.sql(audited))) == 2)
+    node.sql(f"CALL confirm_time(to_timestamp({time.time() + 3600}))")
+    audited = "SELECT outcome FROM millrace.audit_log WHERE action = 'CONFIRM_TIME'"
+    eventually(lambda: len(set(node.sql(audited))) == 2)
     eventually(lambda: node.sql(state) == [(True, True)])
 
 
-def test_a_cluster_that_is_fed_after_a_weekend_needs_nobody(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.slow
+def test_after_a_weekend_a_table_needs_nobody_unless_its_times_are_the_clusters_own(
+        make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()
     form_with_shims(cluster)
-    node = cluster[0]
+    node, weekend = cluster[0], 62 * 3600
     node.sql(TABLE)
+    node.sql(TABLE.replace("TABLE t", "TABLE beats"))
     node.sql("CREATE TABLE prices (since timestamptz PRIMARY KEY, cents int) WITH (valid_from = since)")
     eventually(lambda: node.sql("SELECT max(watermark) FROM millrace.tables")[0][0])
-    node.sql("CALL confirm_time(now())")  # So each table has logged a time.
+    node.sql(f"CALL confirm_time(to_timestamp({time.time()}))")  # So each table has logged a time.
     for each in cluster.nodes:
         each.kill()
-    set_shims(cluster.nodes, "clock_shift_s", 62 * 3600)
+    set_shims(cluster.nodes, "clock_shift_s", weekend)
     cluster.restart()
-    waiting = "SELECT table_name FROM millrace.tables WHERE NOT time_confirmed"
-    eventually(lambda: node.sql(waiting) == [("t",)])
-    node.sql("INSERT INTO t VALUES (0, now())")
-    moved = f"SELECT 1 FROM millrace.tables WHERE watermark > to_timestamp({time.time() + 61 * 3600})"
-    eventually(lambda: node.sql(moved))
-    assert node.sql(waiting) == [] and "confirm_time" not in cluster.run("status").stdout
+    waiting = "SELECT table_name FROM millrace.tables WHERE NOT time_confirmed ORDER BY 1"
+    eventually(lambda: node.sql(waiting) == [("beats",), ("t",)])
+
+    def feed_and_ask() -> list[tuple[Any, ...]]:
+        node.sql("INSERT INTO beats VALUES (0, now())")  # It comes first, so it would be confirmed no later.
+        node.sql(f"INSERT INTO t VALUES (0, to_timestamp({time.time() + weekend}))")
+        return node.sql(waiting)
+
+    eventually(lambda: feed_and_ask() == [("beats",)], 300)
+    moved = f"watermark > to_timestamp({time.time() + weekend - 3600})"
+    eventually(lambda: node.sql(f"SELECT 1 FROM millrace.tables WHERE table_name = 't' AND {moved}"))
 
 
 def test_rows_set_aside_after_a_leap_get_the_right_time(make_cluster: Callable[..., Cluster]) -> None:

@@ -1,6 +1,7 @@
 """Kafka subscriptions and new features, while some nodes run the previous release or may go back to it."""
 
 import json
+import time
 from collections.abc import Callable, Iterator
 from contextlib import closing
 
@@ -69,7 +70,7 @@ def test_each_new_feature_is_refused_until_the_upgrade_is_finalized(make_cluster
     broker.topics["t"] = [[]]
     kafka = f"'bootstrap.servers={broker.address}'"
     statements = [
-        "CALL confirm_time(now())",
+        f"CALL confirm_time(to_timestamp({time.time()}))",
         "CREATE TEMP TABLE own (n int)",
         "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
         "CREATE POLICY p ON v USING (true)",

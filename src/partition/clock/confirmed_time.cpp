@@ -2,10 +2,12 @@
 
 namespace millrace::partition {
 
-// Medians, so that a few records from wrong clocks confirm nothing.
-void ConfirmedTime::hear(const FeedReport& report) {
-  if (!report.times.empty()) newest_saved_ = std::max(newest_saved_, auto(report.times).median());
-  newest_saved_ = std::max(newest_saved_, report.event_time.value_or(kBeginningOfTime));
+void ConfirmedTime::hear(const FeedReport& report, const Moment& moment) {
+  if (is_in_doubt(moment)) witnesses_.hear(report, moment.now);
+}
+
+bool ConfirmedTime::is_in_doubt(const Moment& moment) const {
+  return at(moment) < moment.cluster_time || set_back(moment) > 0s;
 }
 
 std::optional<Timestamp> ConfirmedTime::carried_to(Instant now) const {
@@ -13,12 +15,9 @@ std::optional<Timestamp> ConfirmedTime::carried_to(Instant now) const {
 }
 
 Timestamp ConfirmedTime::at(const Moment& moment) const {
-  const Timestamp confirmed = std::max(carried_to(moment.now).value_or(kEndOfTime), newest_saved_);
+  const Timestamp confirmed =
+      std::max(carried_to(moment.now).value_or(kEndOfTime), witnesses_.time_at(moment.now));
   return moment.cluster_time > confirmed + kLeapMin ? confirmed : moment.cluster_time;
-}
-
-bool ConfirmedTime::has_records_of(Timestamp time) const {
-  return TimeRange{time - kLeapMin, time + kLeapMin}.contains(newest_saved_);
 }
 
 Duration ConfirmedTime::set_back(const Moment& moment) const {
@@ -26,15 +25,17 @@ Duration ConfirmedTime::set_back(const Moment& moment) const {
   if (!carried || !moment.knows_time()) return set_back_;
   const Duration step = at(moment) - *carried;
   const Duration back = set_back_ - (std::chrono::abs(step) > kLeapMin ? step : 0s);
-  return back <= kLeapMin || has_records_of(moment.cluster_time) ? 0s : back;
+  const TimeRange about_now{moment.cluster_time - kLeapMin, moment.cluster_time + kLeapMin};
+  return back <= kLeapMin || about_now.contains(witnesses_.time_at(moment.now)) ? 0s : back;
 }
 
 void ConfirmedTime::advance(const Moment& moment) {
+  witnesses_.advance(moment.now);
   if (moment.time_is_sure) set_back_ = set_back(moment);
   // A time that is not sure may be far behind, and the true one would then look like a leap.
   time_ = moment.time_is_sure ? at(moment) : carried_to(moment.now);
   at_ = moment.now;
-  newest_saved_ = kBeginningOfTime;
+  if (moment.time_is_sure && !is_in_doubt(moment)) witnesses_ = {};
 }
 
 void ConfirmedTime::confirm(Timestamp stated, const Moment& moment) {

@@ -54,6 +54,7 @@ void TimeSample::add(std::span<const int64_t> micros) {
 void TimeSample::add(const TimeSample& later) {
   points.insert(points.end(), later.points.begin(), later.points.end());
   if (points.size() > kPointsMax) points = quantiles(points, records(), (kPointsMax / 4) + 1);
+  has_cluster_times |= later.has_cluster_times;
   latest.insert(latest.end(), later.latest.begin(), later.latest.end());
   if (latest.size() > kRecordsMin) latest.erase(latest.begin(), latest.end() - kRecordsMin);
 }

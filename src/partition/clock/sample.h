@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/time.h"
 
 namespace millrace::partition {
@@ -19,6 +20,9 @@ struct TimeSample {
 
   std::vector<Point> points;
   std::vector<Timestamp> latest;  // The last kRecordsMin times, oldest first.
+  Since<9> since_9;
+  // Some may have come from the cluster's own clock, as by now(), so they are no evidence that it is right.
+  bool has_cluster_times = false;
 
   bool empty() const { return points.empty(); }
   double records() const;

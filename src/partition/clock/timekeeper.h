@@ -19,7 +19,7 @@ class Timekeeper {
 
   // Both throw Error on a request that is refused whole.
   ReportReceipt hear(const FeedReport& report, const Moment& moment) {
-    time_->hear(report);
+    time_->hear(report, moment);
     return watermark_.hear(report, moment);
   }
   void perform(const ClockCommand::Action& action, const Moment& moment);

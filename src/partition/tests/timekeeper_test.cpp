@@ -53,6 +53,13 @@ class TimekeeperTest : public testing::Test {
       keeper_->advance(moment_);
     }
   }
+  // Calls `send` every second, for as long as records take to confirm a time.
+  void keep_sending(const std::function<void()>& send) {
+    for (Duration left = Witnesses::kRounds * Witnesses::kRound; left > 0s; left -= 1s) {
+      send();
+      wait(1s);
+    }
+  }
   void fail_over() { keeper_.emplace(ClockRecord::from_saved(to_stored(keeper_->record())), moment_.now); }
   std::vector<std::string> named_in(int64_t from, int64_t to) const {
     return marks().missing_feeds({at(from), at(to)});
@@ -1296,13 +1303,13 @@ TEST_F(TimekeeperTest, SavedRecordsConfirmALeapAsFarAsTheirOwnTime) {
   moment_.options.retention = 1'000s;
   wait(100s);
   moment_.cluster_time += 24h;
-  hear({.feed = "north", .event_time = at(10'000) + 12h});
+  keep_sending([&] { hear({.feed = "north", .event_time = moment_.cluster_time - 12h}); });
   wait(100s);
-  EXPECT_GE(marks().expiring_before, at(9'000) + 12h);
-  EXPECT_LE(marks().expiring_before, at(9'100) + 12h);
-  hear({.feed = "north", .event_time = moment_.cluster_time - 1min});
+  EXPECT_LE(marks().expiring_before, at(9'320) + 12h);
+  EXPECT_GT(marks().expiring_before, at(9'220) + 12h);
+  keep_sending([&] { hear({.feed = "north", .event_time = moment_.cluster_time - 1min}); });
   wait(100s);
-  EXPECT_EQ(marks().expiring_before, at(9'300) + 24h);
+  EXPECT_EQ(marks().expiring_before, at(9'540) + 24h);
   EXPECT_EQ(keeper_->retention_held_by(moment_), "");
 }
 
@@ -1314,6 +1321,14 @@ class AfterALeap : public TimekeeperTest {
     wait(100s);
     moment_.cluster_time += 24h;
   }
+
+  void send_records(const std::string& feed, double records, Duration behind,
+                    bool has_cluster_times = false) {
+    hear({.feed = feed,
+          .times = {.points = {{moment_.cluster_time - behind, records}},
+                    .has_cluster_times = has_cluster_times}});
+  }
+  bool is_confirmed() const { return keeper_->confirmed_time(moment_) == moment_.cluster_time; }
 };
 
 TEST_F(AfterALeap, TheWatermarkRunsOnFromTheOldTimeHoweverLongItLasts) {
@@ -1328,10 +1343,47 @@ TEST_F(AfterALeap, TheWatermarkRunsOnFromTheOldTimeHoweverLongItLasts) {
   EXPECT_EQ(marks().watermark, moment_.cluster_time - 30s);
 }
 
-TEST_F(AfterALeap, TheFirstRecordsTakeTheWatermarkToThePresent) {
-  hear({.feed = "north", .event_time = moment_.cluster_time});
+TEST_F(AfterALeap, SomeMinutesOfRecordsTakeTheWatermarkToThePresent) {
+  keep_sending([&] { hear({.feed = "north", .event_time = moment_.cluster_time}); });
   wait(1min);
   EXPECT_EQ(marks().watermark, moment_.cluster_time - 30s);
+}
+
+TEST_F(AfterALeap, OneRequestConfirmsNothingHoweverLarge) {
+  keep_sending([&] { send_records("right", 1, 24h); });
+  send_records("wrong", 1'000'000, 0s);
+  for (int second = 0; second < 600; ++second) {
+    send_records("right", 1, 24h);
+    wait(1s);
+    ASSERT_FALSE(is_confirmed());
+  }
+}
+
+TEST_F(AfterALeap, MostOfTheRecordsDecide) {
+  keep_sending([&] {
+    send_records("right", 1000, 24h);
+    for (int request = 0; request < 5; ++request) send_records("wrong", 100, 0s);
+    hear({.feed = "stating", .event_time = moment_.cluster_time});
+  });
+  EXPECT_FALSE(is_confirmed());
+  keep_sending([&] {
+    send_records("right", 100, 24h);
+    send_records("wrong", 1000, 0s);
+  });
+  EXPECT_TRUE(is_confirmed());
+}
+
+TEST_F(AfterALeap, RequestsThatGiveNoCountAreNotOutvoted) {
+  keep_sending([&] {
+    hear({.feed = "stating", .event_time = moment_.cluster_time - 24h});
+    send_records("wrong", 10, 0s);
+  });
+  EXPECT_FALSE(is_confirmed());
+}
+
+TEST_F(AfterALeap, TheClustersOwnTimesConfirmNothing) {
+  keep_sending([&] { send_records("", 1000, 0s, true); });
+  EXPECT_FALSE(is_confirmed());
 }
 
 TEST_F(AfterALeap, SoDoesAnOperatorWhoAgreesWithTheClocks) {

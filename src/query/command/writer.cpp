@@ -50,6 +50,7 @@ class StreamWriter : public Writer {
              .revives = true,
              .keeps_conflicts_out = take_conflicts_ != nullptr,
              .doubts_positions = target.may_be_stale,
+             .has_cluster_times = target.gets_other_keys_again,
              .author = session.audit.author()},
             purpose_of(session))),
         ended_one_(session.engine.runtime()) {

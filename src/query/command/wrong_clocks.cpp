@@ -12,10 +12,15 @@ namespace {
 constexpr size_t kTablesAtOnce = 32;
 
 // A table whose clock has no majority keeps no other from being confirmed.
-Task<ExecutionPtr> confirm_time(SessionState& session, Expr time) {
+Task<ExecutionPtr> confirm_time(SessionState& session, Expr time, bool follows_clock) {
   session.check_writable();
   refuse_before_layout_8("CALL confirm_time");
   if (time.is_null()) throw Error(code::kNullNotAllowed, "the argument of confirm_time must not be null");
+  if (follows_clock) {
+    throw Error(
+        sqlstate::kInvalidParameter,
+        "now() and its kin read the very clock that is to be confirmed: give the time by your own watch");
+  }
   std::vector<partition::TableId> tables;
   const CatalogPtr catalog = session.engine.catalog.state();
   for (const auto& [name, table] : catalog->tables) {
@@ -51,8 +56,11 @@ Command confirm_time_command(Binder& binder, Nodes args) {
   binder.environment.require(Right::kAdmin);
   binder.needs_confirmed_catalog = true;  // Or it could miss a table.
   if (args.size() != 1) throw Error(code::kUndefinedFunction, "the argument of confirm_time is a time");
-  return {.run = [time = binder.constant(*args[0], expr::kTimestamp, "CALL").value_or(expr::null())](
-                     SessionState& session) { return confirm_time(session, time); }};
+  const auto has_used_now = binder.environment.context.has_used_now = std::make_shared<bool>();
+  const Expr time = binder.constant(*args[0], expr::kTimestamp, "CALL").value_or(expr::null());
+  return {.run = [time, follows_clock = *has_used_now](SessionState& session) {
+    return confirm_time(session, time, follows_clock);
+  }};
 }
 
 }  // namespace millrace::query
