@@ -1,6 +1,7 @@
 // `millrace unlock`: lets users log in again, after a loss of the catalog has locked them all.
 #include <fmt/ranges.h>
 
+#include "base/finalized.h"
 #include "catalog/model/single_sign_on.h"
 #include "catalog/replication/client.h"
 #include "cli/client.h"
@@ -48,22 +49,31 @@ Task<> unlock(Client& client, Options options) {
     const bool signs_on = catalog::may_sign_on(state, name) && !roles.contains(name);
     if (user->is_locked && (user->has_password() || signs_on)) locked.push_back(name);
   }
-  const std::vector<std::string> chosen = options.all ? locked : options.users;
+  const auto is_by_loss = [&](const std::string& name) { return state.users.at(name)->is_locked_by_loss; };
+  std::vector<std::string> chosen = options.users;
+  if (options.all) {
+    // Until then, nothing tells the lock after a loss from NOLOGIN.
+    refuse_until_finalized("unlocking users without naming them");
+    std::ranges::copy_if(locked, std::back_inserter(chosen), is_by_loss);
+  }
   if (!chosen.empty()) {
     co_await catalog::administer(client.rpc, client.seeds, {catalog::SetLocked{chosen, false}});
     fmt::print("Unlocked {}.\n", fmt::join(chosen, ", "));
   }
   std::erase_if(locked, [&](const std::string& name) { return std::ranges::count(chosen, name) > 0; });
   if (locked.empty()) fmt::print("No user is locked.\n");
-  for (const std::string& name : locked)
-    fmt::print("Locked: {} ({})\n", name, describe_rights(state, *state.users.at(name)));
+  for (const std::string& name : locked) {
+    fmt::print("Locked: {} ({}){}\n", name, describe_rights(state, *state.users.at(name)),
+               is_by_loss(name) || !is_finalized() ? "" : ", whom --all leaves out");
+  }
 }
 
 const Command kCommand(
     "unlock", "List the users who cannot log in, or let them", [](CLI::App& app) -> Command::Action {
       const auto options = std::make_shared<Options>();
       CLI::Option* users = app.add_option("users", options->users, "Who may log in again");
-      app.add_flag("--all", options->all, "Every user who is locked")->excludes(users);
+      app.add_flag("--all", options->all, "Every user whom only a loss has locked, and not NOLOGIN")
+          ->excludes(users);
       options->client.add_to(app);
       app.footer(
           "A loss of the catalog can undo a REVOKE, a DROP USER or a new password, so it locks every "

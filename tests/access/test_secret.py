@@ -280,6 +280,7 @@ def test_a_locked_user_is_refused_everywhere_until_the_operator_lets_them_in(sec
 
     assert "--secret-file" in secured.run_as("admin", secured.password, "unlock", "ann")[1]
     operator = ["--secret-file", secured.secret]
-    assert secured.cluster.run("unlock", *operator).stdout == "Locked: ann (SELECT on everything)\n"
+    assert secured.cluster.run("unlock", "--all", *operator).stdout == (
+        "Locked: ann (SELECT on everything), whom --all leaves out\n")
     secured.cluster.run("unlock", "ann", *operator)
     assert [node.http("/v1/views", headers=each).status for each in (login, token)] == [200, 401]

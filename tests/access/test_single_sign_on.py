@@ -190,11 +190,20 @@ def test_a_withdrawal_ends_what_a_token_began(cluster: Cluster, provider: Identi
         assert next_with(map(json.loads, response), type="error")["error"]["code"] in ("28P01", "28000")
 
 
-def test_unlocking_all_lets_members_in_but_no_role(cluster: Cluster, provider: IdentityProvider) -> None:
-    admit_operator(cluster[0], provider)
-    as_boss(cluster[0], f'GRANT oidc_login TO north; ALTER USER "{OPERATOR}" NOLOGIN')
-    assert f"Unlocked {OPERATOR}." in cluster.run("unlock", "--all").stdout
-    assert [who(cluster[1], provider.token(user)) for user in (OPERATOR, "north")] == [OPERATOR, 403]
+def test_unlocking_all_lets_members_in_but_no_role_and_nobody_who_was_barred(
+        cluster: Cluster, provider: IdentityProvider) -> None:
+    survivor, *lost = cluster.nodes
+    admit_operator(survivor, provider)
+    as_boss(survivor, """GRANT oidc_login TO north; CREATE USER leaver IN ROLE oidc_login;
+                         ALTER USER leaver NOLOGIN""")
+    for node in lost:
+        node.kill()
+    cluster.recover()
+    assert cluster.run("unlock", "--all").stdout == (
+        f"Unlocked {', '.join(sorted(['boss', OPERATOR]))}.\n"
+        "Locked: leaver (no rights), whom --all leaves out\n")
+    users = OPERATOR, "north", "leaver"
+    assert [who(survivor, provider.token(user)) for user in users] == [OPERATOR, 403, 403]
 
 
 def test_a_subscription_ends_with_its_token_and_resumes(cluster: Cluster, provider: IdentityProvider) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, eventually
 from harness.postgres import ask
 from harness.staff import Staff, stream_table
 
@@ -39,6 +39,12 @@ def test_a_subscription_does_not_follow_a_table_out_of_reach(staff: Staff) -> No
         staff.run("CREATE TABLE lab.notes AS SELECT 1 AS id, 'her own' AS note", "ann")
         close_window(3)
         assert ask(ann, "FETCH 1 FROM c").rows == [("her own",)]
+
+
+def test_the_audit_log_names_a_schema_that_was_out_of_reach(staff: Staff) -> None:
+    assert staff.refusal("TABLE shut.anything", "ann") == "42501"
+    refused = "SELECT object FROM millrace.audit_log WHERE user_name = 'ann' AND outcome = 'refused'"
+    assert eventually(lambda: staff.run(refused)) == [("shut",)]
 
 
 def test_a_rename_and_a_move_do_not_undo_each_other(staff: Staff) -> None:

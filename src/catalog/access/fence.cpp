@@ -6,6 +6,7 @@
 #include "catalog/access/tombstones.h"
 #include "catalog/model/colocation.h"
 #include "catalog/model/policy_changes.h"
+#include "catalog/model/readers.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/schemas.h"
 #include "catalog/model/shards.h"
@@ -284,6 +285,10 @@ bool may_take_a_right(const State& before, const State& after) {
   };
   if (!usage_taken(before, after).empty() || before.row_security != after.row_security ||
       before.settings != after.settings || std::ranges::any_of(before.users, is_bound_anew))
+    return true;
+  if ((before.users != after.users || before.plain_views != after.plain_views ||
+       before.views != after.views) &&
+      ends_a_grant(before, after))
     return true;
   return (before.users != after.users || before.schemas != after.schemas) &&
          (!rights_taken(before, after).empty() || std::ranges::any_of(before.users, loses_login) ||

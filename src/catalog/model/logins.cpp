@@ -30,7 +30,7 @@ void apply_change(State& state, SetPassword set) {
 void apply_change(State& state, const SetLocked& set) {
   for (const std::string& name : set.users) {
     User user = existing_user(state, name);
-    user.is_locked = false;
+    user.is_locked = user.is_locked_by_loss = false;
     put(state.users, set.is_locked ? locked(std::move(user)) : std::move(user));
   }
   if (set.is_locked) check_admin_logs_in(state);
@@ -72,7 +72,11 @@ void apply_change(State& state, const RevokeToken& revoke) {
 }
 
 void lock_logins(State& state) {
-  for (auto& [name, user] : state.users) user = std::make_shared<const User>(locked(*user));
+  for (auto& [name, stored] : state.users) {
+    User user = locked(*stored);
+    user.is_locked_by_loss |= !stored->is_locked && state.layout >= 9;
+    stored = std::make_shared<const User>(std::move(user));
+  }
 }
 
 }  // namespace millrace::catalog

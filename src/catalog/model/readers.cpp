@@ -92,4 +92,22 @@ bool passes_rights_on(const State& state, const PlainView& view) {
   return Readers(state, newest_layout()).owners_may_read(view);
 }
 
+bool ends_a_grant(const State& before, const State& after) {
+  Readers earlier(before, newest_layout());
+  Readers later(after, newest_layout());
+  for (const auto& [name, user] : after.users) {
+    const auto old = find(before.users, name);
+    if (!old || user->has(Right::kRead, kEveryRelation)) continue;
+    for (const uint32_t relation : std::views::keys(user->rights)) {
+      const auto is_view_in = [&](const State& state) {
+        return find(state.plain_views, relation) || find(state.views, relation);
+      };
+      if (is_view_in(after) && is_view_in(before) && !later.may_read(*user, relation) &&
+          earlier.may_read(*old, relation))
+        return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace millrace::catalog

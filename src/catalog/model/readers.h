@@ -11,4 +11,7 @@ bool may_read(const State& state, const User& user, uint32_t relation, uint32_t 
 // Whether a grant on the view gives anything: all who can change it may read what it reads.
 bool passes_rights_on(const State& state, const PlainView& view);
 
+// Whether some user's grant on a view gave something, and no longer does, whatever has brought that about.
+bool ends_a_grant(const State& before, const State& after);
+
 }  // namespace millrace::catalog

@@ -98,7 +98,9 @@ User User::decode(Reader& in) {
   user.inherited = millrace::decode<std::map<uint32_t, uint8_t>>(in);
   user.creates_views = millrace::decode<bool>(in);
   user.options = millrace::decode<RoleOptions>(in);
-  if (in.layout() >= 9) user.bypasses_row_security = millrace::decode<bool>(in);
+  if (in.layout() < 9) return user;
+  user.bypasses_row_security = millrace::decode<bool>(in);
+  user.is_locked_by_loss = millrace::decode<bool>(in);
   return user;
 }
 

@@ -81,6 +81,7 @@ struct User {
   RoleOptions options;
   Since<9> since_9;
   bool bypasses_row_security = false;
+  bool is_locked_by_loss = false;  // Only a loss of the catalog has set `is_locked`, and not NOLOGIN.
 
   static User decode(Reader& in);
 

@@ -2,6 +2,8 @@
 
 #include "base/finalized.h"
 #include "catalog/model/rollups.h"
+#include "catalog/model/schemas.h"
+#include "catalog/model/stacked_views.h"
 #include "format/parse.h"
 #include "query/parse/errors.h"
 #include "window/definition/erasures.h"
@@ -84,10 +86,30 @@ catalog::Step give_retention(const Environment& environment, const catalog::View
   const partition::TablePtr saved = catalog::saved_windows_of(state, view.id);
   if (!saved)
     return catalog::CreateTable{window::define_saved_windows(*source, view, rollup, state.tables.size())};
+  check_others_windows(state, *saved, rollup.retention);
   partition::TableDef edited = *saved;
   edited.rollup->retention = rollup.retention;
   edited.options.retention_in_doubt = false;
   return catalog::AlterTable{std::move(edited)};
+}
+
+void check_others_windows(const catalog::State& state, const partition::TableDef& held,
+                          std::optional<Duration> retention) {
+  const std::optional<Duration> former = held.rollup ? held.rollup->retention : held.options.retention;
+  if (!retention || (former && *former <= *retention)) return;
+  for (const auto& [name, view] : state.views) {
+    const catalog::Views::Ptr rollup = catalog::rollup_under(state, *view);
+    const bool reads_it =
+        held.rollup ? rollup && rollup->id == held.rollup->view : !rollup && view->table == held.id;
+    if (!reads_it || window::window_of(view->plan).size <= *retention) continue;
+    const std::string owner = catalog::owner_of(state, view->id);
+    if (owner.empty() || state.allows(owner, Right::kAdmin, view->table)) continue;
+    throw Error(
+        sqlstate::kHasDependents,
+        R"(the windows of "{}" would keep records beyond that retention, and its owner "{}" may not decide )"
+        "that: drop the view, or give it to an administrator",
+        name, owner);
+  }
 }
 
 Task<std::string> alter_view(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter) {

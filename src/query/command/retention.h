@@ -15,6 +15,12 @@ Duration restate_within_of(const Option& option);
 catalog::Step give_retention(const Environment& environment, const catalog::ViewDef& view,
                              const Option& option);
 
+// A window that is longer than a retention keeps its input beyond it, which is for an administrator to
+// decide. So this throws if `held`, a stream table or a roll-up's, is to get a shorter one than anybody
+// else's view needs.
+void check_others_windows(const catalog::State& state, const partition::TableDef& held,
+                          std::optional<Duration> retention);
+
 Task<std::string> alter_view(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter);
 
 }  // namespace millrace::query

@@ -480,6 +480,7 @@ Task<std::string> alter_table(SessionState& session, Binder& binder, const State
     environment.require(Right::kAdmin, table->id, name);
     std::vector<catalog::Step> steps = co_await altered(session, environment, table, statement);
     const TableDef after = std::get<catalog::AlterTable>(steps.back()).table;
+    check_others_windows(*environment.catalog, *table, after.options.retention);
     SourcePause pause(session, binder.environment);
     co_await pause.begin(catalog::sources_changed_by(*environment.catalog, after));
     check_new_zone(*environment.catalog, after);

@@ -1,4 +1,5 @@
 // Once a right is gone, nothing new is read or changed by it.
+#include "catalog/access/fence.h"
 #include "catalog/replication/client.h"
 #include "query/tests/statement_test.h"
 
@@ -41,6 +42,38 @@ TEST_F(RevocationTest, ARestoredViewKeepsAnOwnerWhoExistedAlready) {
   EXPECT_EQ(code_of(*bob, "TABLE hers"), "42501");
   run({"GRANT SELECT ON pay TO ann"});
   EXPECT_EQ(code_of(*bob, "TABLE hers"), "ok");
+}
+
+// Such a statement waits until no node goes by the earlier rights.
+TEST_F(RevocationTest, AChangeThatEndsAGrantTakesARightWhateverItsKind) {
+  run({"CREATE USER eve PASSWORD 'd'", "CREATE VIEW below AS TABLE pay", "CREATE VIEW above AS TABLE below",
+       "CREATE VIEW other AS TABLE pay", "GRANT SELECT ON above, other TO bob"});
+  for (const std::string view : {"above", "other"}) {
+    const auto before = cluster[0].catalog.state();
+    ASSERT_EQ(code_of(*bob, "TABLE " + view), "ok");
+    run({view == "above" ? "ALTER VIEW below OWNER TO ann" : "ALTER VIEW other OWNER TO ann"});
+    EXPECT_EQ(code_of(*bob, "TABLE " + view), "42501");
+    EXPECT_TRUE(catalog::may_take_a_right(*before, *cluster[0].catalog.state()));
+  }
+
+  // No user changes when a restore notes an author who is gone.
+  run({"CREATE VIEW restored AS TABLE pay", "GRANT SELECT ON restored TO bob"});
+  const auto before = cluster[0].catalog.state();
+  catalog::User namesake = *before->users.at("eve");
+  namesake.rights[*before->id_of("restored")] = catalog::bit(Right::kOwn);
+  ASSERT_TRUE(cluster.world.run(cluster[0].catalog.change(catalog::AddUsers{{namesake}})));
+  EXPECT_EQ(code_of(*bob, "TABLE restored"), "42501");
+  EXPECT_TRUE(catalog::may_take_a_right(*before, *cluster[0].catalog.state()));
+}
+
+TEST_F(RevocationTest, OnlyAnAdministratorsViewKeepsRecordsBeyondANewRetention) {
+  run({"GRANT SELECT ON t TO ann", std::string("CREATE MATERIALIZED VIEW m") + kCounts});
+  run(*ann, {"CREATE MATERIALIZED VIEW hers AS SELECT window_end, count(*) FROM TUMBLE(t, ts, '7 days') "
+             "GROUP BY 1"});
+  run({"CREATE MATERIALIZED VIEW own AS SELECT window_end, count(*) FROM TUMBLE(t, ts, '30 days') GROUP BY 1",
+       "ALTER TABLE t SET (retention = '7 days')"});
+  EXPECT_EQ(code_of("ALTER TABLE t SET (retention = '6 days')"), "2BP01");
+  run({"ALTER MATERIALIZED VIEW hers OWNER TO root", "ALTER TABLE t SET (retention = '6 days')"});
 }
 
 TEST_F(RevocationTest, WhoeverReplacesAViewMustGoOnBeingAbleToReadItsTable) {
