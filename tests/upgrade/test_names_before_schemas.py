@@ -4,9 +4,10 @@ from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import quote
 
-from harness.cluster import PROGRAM, Cluster
+from harness.cluster import PROGRAM, Cluster, millrace
 from harness.erasure import previous_release
 from harness.postgres import ask
+from harness.programs import PREVIOUS
 from harness.staff import stream_table, windows
 
 
@@ -40,6 +41,8 @@ def test_a_dotted_name_stays_with_its_table(make_cluster: Callable[..., Cluster]
     assert post(cluster, "a.b", 2) == 200
 
     cluster.run("upgrade", "--finalize", "--yes")
+    millrace("feed", "a.b", "--cluster", cluster.addresses, program=PREVIOUS,
+             input="meter,ts,kw\n4,2020-01-01T00:00Z,4\n")
     assert post(cluster, "a.b", 4) == 200
     node.sql(f"CREATE VIEW later AS {windows(table=repr('a.b'))}; CREATE SCHEMA a; {stream_table('a.b')}")
     sent = {"a.b": 1000, '"a.b"': 8, '"a".b': 100}

@@ -29,7 +29,8 @@ void for_each_kind(auto& state, auto visit) {
 }
 
 // All at once, since one may get the key that another gives up.
-void change_keys(State& state, const std::function<std::string(const std::string&)>& new_key) {
+void change_keys(State& state, const std::function<std::string(const std::string&)>& new_key,
+                 bool is_change = true) {
   for_each_kind(state, [&](auto& defs) {
     using Def = std::remove_cvref_t<decltype(*defs.begin()->second)>;
     std::vector<Def> renamed;
@@ -42,8 +43,8 @@ void change_keys(State& state, const std::function<std::string(const std::string
     for (Def& def : renamed) {
       if constexpr (std::is_same_v<Def, partition::TableDef>) {
         // As in rename_relation().
-        ++def.version;
-        ++def.moves;
+        def.version += is_change ? 1 : 0;
+        def.moves += is_change ? 1 : 0;
       }
       put(defs, std::move(def));
     }
@@ -195,6 +196,15 @@ void quote_names(State& state) {
     if (key != name) state.unquoted_names.insert(name);
     return key;
   });
+}
+
+void unquote_names(State& shown) {
+  const State whole = shown;
+  const auto bare = [&](const std::string& key) {
+    const QualifiedName parts = parts_of(whole, key);
+    return parts.schema == kPublic && !whole.has_relation(parts.name) ? parts.name : key;
+  };
+  change_keys(shown, bare, false);
 }
 
 void apply_change(State& state, const CreateSchema& create) {

@@ -38,6 +38,9 @@ std::set<uint32_t> usage_taken(const State& before, const State& after);
 
 // Gives the relations of a catalog from before layout 8 the keys that they have from then on.
 void quote_names(State& state);
+// The reverse, for the copy that a program of 0.5.1 is shown: it looks a name up just as it was typed. A name
+// that is another relation's key keeps its quotes.
+void unquote_names(State& shown);
 
 void apply_change(State& state, const CreateSchema& create);
 void apply_change(State& state, const AlterSchema& alter);

@@ -5,6 +5,7 @@
 #include "base/finalized.h"
 #include "base/handle.h"
 #include "catalog/access/visible.h"
+#include "catalog/model/schemas.h"
 #include "catalog/replication/joining.h"
 #include "catalog/replication/loss_announcer.h"
 #include "catalog/replication/presence.h"
@@ -602,6 +603,7 @@ Task<State> ReplicatedService::describe(Caller caller, Describe request) {
   const auto show = [user = caller.user, state = state_] { return visible_to(user, *state); };
   State shown = caller.user.empty() ? show() : co_await offload(runtime_, Priority::kIntake, show);
   if (caller.layout_max < 9) disguise_new_types(shown);
+  if (caller.layout_max < 8 && shown.has_schemas()) unquote_names(shown);
   shown.incarnations = tracker_.incarnations();
   co_return shown;
 }
