@@ -7,3 +7,4 @@
 - **Cost.** One round trip to the catalog for each call, which now needs its majority.
 - **Before finalizing** `erase` asks too, and any leader of this release answers. Under a leader of 0.5.1 it can only check that the table is still there. Refusing every erasure meanwhile would stop them for as long as that node is not upgraded.
 - **Tests.** UnansweredReceipts.AnErasureFailsIfADropMayHaveMissedIt, and `test_an_erasure_that_meets_a_drop_fails_or_is_restored`, which is a known issue under the old leader.
+- **Since then** an erasure under a leader of 0.5.1 fails with `57P03` before it erases anything, and that test passes. See [the decision](../nothing-on-a-guess.md#before-finalizing).

@@ -10,3 +10,4 @@
   Telling a last part by its text would be a guess, and taking every old row of Kafka would take other keys' messages.
 - **Left.** A last part whose other parts were erased before the upgrade was finalized cannot be told from a whole message. It expires with the table's retention.
 - **Test.** `test_an_invalid_row_that_is_cut_before_its_key_goes_with_any`, `test_an_erasure_takes_every_part_of_a_long_message`, `Mentions.WhatIsCutOffMayBeAnyKey` and `test_an_erasure_takes_the_last_part_too`.
+- **Since then** an erasure asks before it takes a cut row, and one that meets such parts is refused until finalizing. See [the decision](../nothing-on-a-guess.md#before-finalizing).

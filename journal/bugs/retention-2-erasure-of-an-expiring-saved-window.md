@@ -9,3 +9,5 @@
   A hold that counts in the windows' own times would be used up at once when a monthly view lets go of a month of its source.
 - **The first fix was not enough.** The sender released due windows after three rounds, so the destination could miss an erasure of the last round. Now new erasures wait for it to catch up.
 - **Tests.** ExpiringWindows.ADestinationGetsEveryErasureThatItsViewHasShown, the three tests of saved windows in `publications/test_expiring_windows.py`, and `SavedWindowsCutoffTest`.
+- **Since then** no published saved window expires in layout 7, which `test_before_finalizing_a_published_saved_window_stays` holds. See [the decision](../nothing-on-a-guess.md#before-finalizing).
+- **Left.** That hold ends at `--finalize`. An erasure from before it that is still unsent then has none, so let publications catch up first.

@@ -28,3 +28,7 @@ A model, testing it, stopped healthy publications for good in two ways, so it wa
 
 The wrong guess was that the hold is there for an outage. Steady changes of the oldest records use it up beforehand ([sim-10c](sim-10c-changes-hold-a-published-table.md)), so that must be mended first.
 A dimension's changes cannot be made to wait, since they are saved before the clock hears of them. What was left was to hide due windows from reads, send their last changes, and only then delete them. The guess that this needs a second cutoff in every reader was wrong: one reader needs it.
+
+## Before finalizing
+
+In layout 7 the cutoff itself waits for unsent changes, and a hold that ran out let it skip one. It no longer runs out there, so steady changes of the oldest records can keep them until `--finalize`. `test_before_finalizing_its_hold_does_not_run_out` holds that.

@@ -7,3 +7,4 @@
 - **Not chosen.** Removing the note could leave records both saved and set aside.
 - **Until an upgrade is finalized** the stamp is not stored, so a leader that takes over a running call bounds it by its own start.
 - **Test.** `FailedRestatement` in `feed/tests/client_test.cpp`, with and without new leaders, seen to fail without the fix. It replaces seed 582.
+- **Since then** the call is refused until layout 8, which `test_before_finalizing_it_asks_too` holds. See [the decision](../nothing-on-a-guess.md#before-finalizing).

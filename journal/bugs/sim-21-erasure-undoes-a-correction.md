@@ -9,3 +9,4 @@
 - **Fix.** Both are one entry, which reuses layout 8's form for two parts. 0.5.1 cannot read that, so a cluster keeps the two entries, and the race, until its upgrade is finalized.
 - **Rejected.** The repeated call could copy the row again if the one at `before` has the lowest version. A dimension without versions cannot tell that row from a user's.
 - **Held by** `InterruptedErasures.TheRowThatStartsAgainHasEveryCorrectionThatWasMade`, which kills the leader after each entry in turn.
+- **Since then** such a call is refused until layout 8, which `test_before_finalizing_it_asks_too` holds. See [the decision](../nothing-on-a-guess.md#before-finalizing).

@@ -135,6 +135,15 @@ Command::Action define_restore(CLI::App& app) {
          [&restore](const std::string& choice) { restore.applies_erasures_of_copies = choice == "apply"; },
          "Whether keys that were erased only from a copy of a table are to be erased from the table too")
       ->check(CLI::IsMember({"apply", "ignore"}));
+  app.add_option_function<std::string>(
+         "--doubtful-rows",
+         [&restore](const std::string& choice) {
+           restore.doubtful_rows =
+               choice == "erase" ? partition::DoubtfulRows::kErase : partition::DoubtfulRows::kKeep;
+         },
+         "What becomes of invalid rows and saved windows that may or may not be of a key that was erased "
+         "later")
+      ->check(CLI::IsMember({"erase", "keep"}));
   options->client.add_to(app);
   return [options] { return run_restore(*options); };
 }

@@ -22,6 +22,11 @@ void Eraser::tick() {
 
 bool Eraser::may_cut(const Erasure& erasure, const ViewSpec& view) const {
   const Timestamp start = view.start_of(view.end_after(erasure.before));
+  const auto is_at_edge = [&](const Key& key) { return key.id == erasure.meter; };
+  const TimeRange edge{erasure.before, erasure.before + 1us};
+  if (view.joins_right && view.wiring != ViewSpec::Join::kNone &&
+      std::ranges::any_of(std::views::keys(stage_.model.readings.within(edge)), is_at_edge))
+    return true;
   return view.is_rollup && view.by_meter &&
          start < std::min(erasure.before, stage_.model.kept_from() + view.reach);
 }
@@ -61,7 +66,7 @@ Task<> Eraser::erase(size_t at) {
   }
   const auto is_cut = [&](const ViewSpec& view) { return may_cut(erasure, view); };
   if (before.empty() || std::ranges::none_of(stage_.scenario.views, is_cut))
-    stage_.fail("an erasure was refused, though it cuts no window without records");
+    stage_.fail("an erasure was refused, though it cuts no window without records and no join");
   if (is_first_call) erasure.sent_at = kNever;
   ++stage_.counters["erasures_refused"];
 }

@@ -21,6 +21,13 @@ std::vector<partition::TablePtr> colocated_with(const catalog::State& state, par
   return dimensions;
 }
 
+std::vector<partition::TablePtr> tables_with_invalid_rows(const catalog::State& state,
+                                                          const partition::TablePtr& table) {
+  std::vector<partition::TablePtr> tables = colocated_with(state, table->id);
+  tables.push_back(table);
+  return tables;
+}
+
 std::vector<partition::TablePtr> family_of(const catalog::State& state, const partition::TablePtr& table) {
   std::vector<partition::TablePtr> family = colocated_with(state, table->id);
   for (const Rollup& rollup : rollups_of(state, table->id)) family.push_back(rollup.saved_in);

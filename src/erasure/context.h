@@ -26,6 +26,10 @@ std::vector<Rollup> rollups_of(const catalog::State& state, partition::TableId t
 
 std::vector<partition::TablePtr> colocated_with(const catalog::State& state, partition::TableId table);
 
+// Its colocated dimensions, and then the table, which also logs rules for their invalid rows.
+std::vector<partition::TablePtr> tables_with_invalid_rows(const catalog::State& state,
+                                                          const partition::TablePtr& table);
+
 // The table, its colocated dimensions and the tables of its roll-ups.
 std::vector<partition::TablePtr> family_of(const catalog::State& state, const partition::TablePtr& table);
 
@@ -38,7 +42,7 @@ Task<> despite_drops(Context context, partition::TableId table, std::function<Ta
 
 struct PresentTime {
   Timestamp by_clocks;  // This node's own, as far as the cluster's allows.
-  Timestamp confirmed;  // The same, unless the clocks have leapt ahead and no record has confirmed that.
+  Timestamp confirmed;  // The same, unless the clocks have leapt ahead and nothing has confirmed that.
 };
 
 // Throws kUnavailable if the cluster's is not known.

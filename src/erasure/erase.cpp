@@ -25,6 +25,7 @@
 namespace millrace::erasure {
 namespace {
 
+using partition::DoubtfulRows;
 using partition::ErasureCommand;
 using partition::TableDef;
 using Erase = ErasureCommand::Erase;
@@ -48,6 +49,7 @@ struct Found {
   Timestamp before = kBeginningOfTime;
   Positions last_rules;
   std::set<std::string> causes_of_parts;
+  uint64_t doubtful_rows = 0;
 };
 
 // Sends each partition an Action with its keys, and then `others`. Saved windows and invalid rows are not
@@ -77,6 +79,7 @@ Task<Found> send_keys(Context context, const TableDef& table, Erase all, auto...
               context.router, ErasureCommand{table.id, partition, Action{std::move(some), others...}});
           found.earliest = std::min(found.earliest, answer.earliest);
           found.rows += answer.rows;
+          found.doubtful_rows += answer.doubtful_rows;
           found.causes_of_parts.insert(answer.causes_of_parts.begin(), answer.causes_of_parts.end());
           found.before = std::max(found.before, answer.found_before);
           found.last_rules[{table.id, partition}] = answer.progress.last_rule;
@@ -100,10 +103,18 @@ Task<> unless_dropped(Task<> work) {
 // all its records and is restated, or the keys' rows are blanked in it.
 class Erasure {
  public:
-  Erasure(Context context, partition::TablePtr table, Erase erase)
-      : context_(context), router_(context.router), table_(std::move(table)), erase_(std::move(erase)) {}
+  Erasure(Context context, partition::TablePtr table, Erase erase, DoubtfulRows doubtful)
+      : context_(context),
+        router_(context.router),
+        table_(std::move(table)),
+        erase_(std::move(erase)),
+        doubtful_(doubtful) {}
 
   Task<std::vector<std::string>> run() {
+    if (!has_layout_8()) co_await check_safe_in_layout_7();
+    co_await step([this] { return check_edge(); });
+    if (doubtful_ != DoubtfulRows::kErase && is_finalized())
+      co_await step([this] { return look_for_doubtful(); });
     if (!rollups_of(*state_, table_->id).empty()) {
       co_await step([this] { return hold_saved_windows(); });
       judge_by(co_await hold(table_->id));
@@ -144,6 +155,32 @@ class Erasure {
     co_return found;
   }
 
+  // What the rules of 0.5.1 would get wrong.
+  Task<> check_safe_in_layout_7() {
+    // A row in force starts again in an entry of its own, so a next leader could undo a correction of it.
+    if (!erase_.is_whole() && !colocated_with(*state_, table_->id).empty())
+      throw not_finalized(R"(an erasure with "before" in a table that has a colocated dimension)");
+    // Under a catalog's leader of that release this fails, so it had better do so before anything is erased.
+    co_await catalog::confirm_receipts(router_.rpc(), context_.catalog, table_->id);
+  }
+
+  // Under a join that is closed on the right, a record at exactly `before` would stay and lose its row.
+  Task<> check_edge() {
+    if (erase_.is_whole()) co_return;
+    for (const auto& [id, sides] : state_->views.joins_of(table_->id)) {
+      const partition::TablePtr dimension = catalog::find(state_->tables, id);
+      if (!sides.right || !dimension || dimension->colocate_with != table_->id) continue;
+      const TimeRange edge{erase_.before, erase_.before + 1us};
+      const Found found = co_await send_keys<ErasureCommand::Find>(context_, *table_, erase_, edge);
+      if (found.earliest == kEndOfTime) co_return;
+      throw Error(
+          sqlstate::kInvalidParameter,
+          R"(a record at exactly "before" would stay, and lose the row of "{}" that views join it to under )"
+          "closed => 'right'; nothing was erased: give {} to erase that record too",
+          dimension->name, as_text(edge.end));
+    }
+  }
+
   Task<> judge_rollups() {
     const std::vector<Rollup> rollups = rollups_of(*state_, table_->id);
     for (const Rollup& rollup : rollups) co_await check_cut(rollup);
@@ -155,11 +192,19 @@ class Erasure {
       co_await erase_in<Erase>(*dimension, {erase_.keys, erase_.before, erase_.made_at, dimension->hash_key});
   }
 
-  // The table comes last, since it also logs rules for its dimensions' invalid rows.
+  Task<> look_for_doubtful() {
+    for (const partition::TablePtr& table : tables_with_invalid_rows(*state_, table_)) {
+      const Found found = co_await send_keys<ErasureCommand::EraseInvalid>(
+          context_, *table, erase_, Since<9>(), false, std::set<std::string>(), DoubtfulRows::kAsk);
+      if (found.doubtful_rows == 0) continue;
+      if (doubtful_ == DoubtfulRows::kAsk) throw undecided(*table, found.doubtful_rows);
+      warnings_.push_back(fmt::format("invalid rows of {} that mention an erased key were kept: {}",
+                                      table->name, found.doubtful_rows));
+    }
+  }
+
   Task<> erase_invalid() {
-    std::vector<partition::TablePtr> tables = colocated_with(*state_, table_->id);
-    tables.push_back(table_);
-    for (const partition::TablePtr& table : tables) {
+    for (const partition::TablePtr& table : tables_with_invalid_rows(*state_, table_)) {
       const std::set<std::string> causes = co_await erase_invalid_in(*table, is_finalized(), {});
       if (causes.empty()) continue;
       co_await erase_invalid_in(*table, true, causes);
@@ -170,8 +215,10 @@ class Erasure {
   // The arguments and the result are as in ErasureCommand::EraseInvalid.
   Task<std::set<std::string>> erase_invalid_in(const TableDef& table, bool spares_parts,
                                                std::set<std::string> causes_of_parts) {
+    // One that has come since look_for_doubtful() is later than the call.
+    const DoubtfulRows doubtful = doubtful_ == DoubtfulRows::kAsk ? DoubtfulRows::kKeep : doubtful_;
     Found found = co_await erase_in<ErasureCommand::EraseInvalid>(table, erase_, Since<9>(), spares_parts,
-                                                                  std::move(causes_of_parts));
+                                                                  std::move(causes_of_parts), doubtful);
     invalid_rows_ += found.rows;
     co_return std::move(found.causes_of_parts);
   }
@@ -476,6 +523,7 @@ class Erasure {
   partition::Router& router_;
   partition::TablePtr table_;
   Erase erase_;
+  DoubtfulRows doubtful_;
   std::shared_ptr<const catalog::State> state_ = context_.catalog.state();
   std::list<partition::RetentionHold> holds_;
   std::map<partition::TableId, std::unique_ptr<partition::ErasureHold>> saved_holds_;
@@ -496,7 +544,7 @@ class Erasure {
 }  // namespace
 
 Task<std::vector<std::string>> erase(Context context, partition::TablePtr table, Batch keys,
-                                     std::optional<Timestamp> before) {
+                                     std::optional<Timestamp> before, DoubtfulRows doubtful) {
   const auto [by_clocks, now] = co_await present_time(context, table->id);
   if (before > by_clocks + table->options.max_ahead)
     throw Error(sqlstate::kInvalidParameter, "\"before\" is further ahead than the table's max_ahead");
@@ -510,8 +558,18 @@ Task<std::vector<std::string>> erase(Context context, partition::TablePtr table,
   if (keys.rows == 0) co_return {};
   keys = co_await offload(context.runtime(), Priority::kScan, [keys] { return distinct(keys); });
   Erasure erasure(context, table,
-                  {keys, before.value_or(now), before == now ? now + 1us : now, table->hash_key});
+                  {keys, before.value_or(now), before == now ? now + 1us : now, table->hash_key}, doubtful);
   co_return co_await erasure.run();
+}
+
+Error undecided(const TableDef& table, uint64_t doubtful_rows) {
+  return {sqlstate::kInvalidParameter,
+          "{}_aside has invalid rows without a key that may be of an erased key or of another ({}), so "
+          "nothing was "
+          "erased: mend and send again those that you need, and add doubtful_rows => 'erase'; or add "
+          "doubtful_rows "
+          "=> 'keep' if none is of an erased key",
+          table.name, doubtful_rows};
 }
 
 }  // namespace millrace::erasure

@@ -58,8 +58,15 @@ struct PurgeLog {
   using Reply = bool;
 };
 
+// The folders in which a node keeps its data from before a recovery. They may have any key, and may be the
+// only copy of other records, so only the operator removes them.
+struct ListSetAside {
+  static constexpr std::string_view kName = "erasure.list_set_aside";
+  using Reply = std::vector<std::string>;
+};
+
 // A node remembers no purge from before its start, since its disk may have gone back. So it first repeats
-// that of any sweep in `purged` which it has not seen through.
+// that of any sweep in `purged` which it has not seen through. One that has such a folder is never done.
 struct IsPurging {
   static constexpr std::string_view kName = "erasure.is_purging";
   using Reply = bool;

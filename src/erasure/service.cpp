@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/replication/rejoin.h"
 #include "erasure/old_files.h"
 #include "erasure/protocol.h"
 #include "erasure/vacuum.h"
@@ -200,6 +201,7 @@ class Service::Impl {
           co_await groups_.purge_log();
           co_return true;
         }),
+        rpc.serve<ListSetAside>([this](Caller /*caller*/, ListSetAside /*request*/) { return set_aside(); }),
         rpc.listen<VacuumIsDue>(
             [this](const Address& /*from*/, VacuumIsDue notice) { start_vacuum(notice.table); })};
     tasks_.spawn(review_regularly());
@@ -240,8 +242,15 @@ class Service::Impl {
     co_return true;
   }
 
+  Task<std::vector<std::string>> set_aside() const {
+    Runtime& runtime = context_.runtime();
+    return offload(runtime, Priority::kIntake,
+                   [&disk = runtime.disk()] { return catalog::folders_set_aside(disk); });
+  }
+
   Task<bool> answer(IsPurging request) {
     if (!co_await repeat_purge(request.table, std::move(request.purged))) co_return true;
+    if (!(co_await set_aside()).empty()) co_return true;
     co_return std::ranges::any_of(std::views::values(purges_), [&](const auto& purge) {
       return purge->table() == request.table && !purge->is_done() && !purge->is_forgotten();
     });

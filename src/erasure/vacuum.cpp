@@ -1,5 +1,7 @@
 #include "erasure/vacuum.h"
 
+#include <fmt/ranges.h>
+
 #include "catalog/model/lakes.h"
 #include "erasure/lakes.h"
 #include "erasure/protocol.h"
@@ -180,6 +182,38 @@ class Vacuum {
   std::map<Sweeps::key_type, partition::ErasureProgress> at_start_;
 };
 
+Task<> purge_logs(Context context) {
+  const std::shared_ptr<const catalog::State> state = context.catalog.state();
+  co_await for_each_index(
+      context.runtime(), state->nodes.size(), state->nodes.size(), [&](size_t i) -> Task<> {
+        if (!state->nodes[i].is_given_up)
+          std::ignore =
+              co_await context.router.rpc().call(state->nodes[i].address, PurgeLog{}, kLogPurgeTimeMax);
+      });
+}
+
+// A node that does not answer is awaited in millrace.erasures anyway.
+Task<> check_nothing_is_set_aside(Context context) {
+  constexpr std::string_view kNeedsOperator = "55000";
+  const std::shared_ptr<const catalog::State> state = context.catalog.state();
+  std::set<std::string> found;
+  co_await for_each_index(
+      context.runtime(), state->nodes.size(), state->nodes.size(), [&](size_t i) -> Task<> {
+        const catalog::NodeDef& node = state->nodes[i];
+        if (node.is_given_up) co_return;
+        const auto folders = co_await context.router.rpc().call(node.address, ListSetAside{}, kAnswerTimeMax);
+        if (!folders) co_return;
+        for (const std::string& folder : *folders)
+          found.insert(fmt::format("{} on {}", folder, node.address));
+      });
+  if (found.empty()) co_return;
+  throw Error(
+      kNeedsOperator,
+      "the tables are purged, but data from before a recovery may still have erased keys: rescue what you "
+      "need, and delete {}",
+      fmt::join(found, ", "));
+}
+
 }  // namespace
 
 bool needs_mending(const partition::TableDef& table, const partition::ErasureProgress& progress) {
@@ -203,14 +237,8 @@ Task<> vacuum(Context context, std::set<TableId> tables) {
       has_purged_logs = false;  // It has been dropped, but the logs may still have its records.
     }
   }
-  if (has_purged_logs) co_return;
-  const std::shared_ptr<const catalog::State> state = context.catalog.state();
-  co_await for_each_index(
-      context.runtime(), state->nodes.size(), state->nodes.size(), [&](size_t i) -> Task<> {
-        if (!state->nodes[i].is_given_up)
-          std::ignore =
-              co_await context.router.rpc().call(state->nodes[i].address, PurgeLog{}, kLogPurgeTimeMax);
-      });
+  if (!has_purged_logs) co_await purge_logs(context);
+  co_await check_nothing_is_set_aside(context);
 }
 
 Task<std::vector<Address>> awaited_nodes(Context context, IsPurging question) {

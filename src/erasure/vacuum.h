@@ -12,7 +12,8 @@ namespace millrace::erasure {
 Task<bool> vacuum(Context context, partition::TableId table);
 
 // The statement, which passes over tables that are dropped meanwhile. Even if the tables have nothing to
-// purge, the nodes that are up purge their logs.
+// purge, the nodes that are up purge their logs. It then throws if one has data set aside, as in
+// ListSetAside.
 Task<> vacuum(Context context, std::set<partition::TableId> tables);
 
 // Whether a VACUUM has saved windows to mend, which an erasure of 0.5.0 may have spoiled.

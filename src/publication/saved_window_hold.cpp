@@ -28,7 +28,8 @@ SavedWindowHold::SavedWindowHold(catalog::Service& catalog, partition::Host& par
 partition::TablePtr SavedWindowHold::saved_table() const {
   const std::shared_ptr<const catalog::State> state = catalog_.state();
   const catalog::Views::Ptr view = catalog::find(state->views, publication_.view);
-  return view ? window::erasable_windows_shown_by(*state, *view) : nullptr;
+  // In layout 7 their clock keeps them all, and takes no release.
+  return view && state->layout >= 8 ? window::erasable_windows_shown_by(*state, *view) : nullptr;
 }
 
 void SavedWindowHold::note_delivered(uint32_t restated) {

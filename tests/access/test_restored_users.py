@@ -72,3 +72,25 @@ def test_a_restored_view_passes_on_no_more_than_its_owner_has(cluster: Cluster, 
         run(cluster, "bob", "TABLE hers")
     run(cluster, "boss", "GRANT SELECT ON pay TO ann")
     assert run(cluster, "bob", "TABLE hers") == [(1,)]
+
+
+def test_users_regain_their_rights_on_what_is_restored_and_on_nothing_else(cluster: Cluster,
+                                                                           tmp_path: Path) -> None:
+    cluster[0].sql("CREATE USER boss PASSWORD 'boss'")
+    run(cluster, "boss", """CREATE TABLE pay (id int PRIMARY KEY); INSERT INTO pay VALUES (1);
+                            CREATE USER ann PASSWORD 'ann'; CREATE USER bob PASSWORD 'bob';
+                            CREATE USER eve PASSWORD 'eve'; CREATE ROLE staff USER bob;
+                            CREATE SCHEMA team AUTHORIZATION ann;
+                            GRANT SELECT ON pay TO staff, eve; GRANT read TO ann""")
+    run(cluster, "ann", "CREATE TABLE team.notes (id int PRIMARY KEY)")
+    (tmp_path / "password").write_text("boss")
+    arguments = [tmp_path / "backup", "--user", "boss", "--password-file", tmp_path / "password"]
+    cluster.run("backup", *arguments)
+    run(cluster, "boss", "DROP SCHEMA team CASCADE; DROP TABLE pay; REVOKE read FROM ann; DROP USER eve")
+    run(cluster, "boss", "CREATE USER eve PASSWORD 'eve'")
+    assert "grant those again: eve." in cluster.run("restore", *arguments).stdout
+    assert run(cluster, "bob", "TABLE pay") == [(1,)]
+    run(cluster, "ann", "DROP TABLE team.notes; CREATE VIEW team.one AS SELECT 1")
+    for user in "ann", "eve":
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            run(cluster, user, "TABLE pay")

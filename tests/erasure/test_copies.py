@@ -28,7 +28,7 @@ def test_invalid_rows_that_mention_the_key_go_too(shared_cluster: Cluster, tmp_p
     [first] = tmp_path.glob("backups/*")
     shared_cluster.run("backup", tmp_path)
     shared_cluster.run("restore", tmp_path, "--backup", first.name, "--table", customers.table, "--as", "old")
-    assert customers.sql("SELECT aside_raw FROM old_aside") == [(None,)] * 10
+    assert [meter(42) in raw for (raw,) in customers.sql("SELECT aside_raw FROM old_aside")] == [True] * 10
     eventually(lambda: not traces(41, shared_cluster))
 
 
@@ -51,7 +51,7 @@ def test_an_invalid_row_goes_by_its_key_if_that_parses(shared_cluster: Cluster) 
             copy.write("a\t4711\t8\tsoon\n")
     keys = "SELECT meter, site FROM pairs_aside ORDER BY 1"
     assert node.sql(keys) == [(8, "a"), (9, "a"), (4711, "a"), (4711, "a"), (None, None), (None, None)]
-    node.sql("""CALL erase('pairs', '{"meter": 4711, "site": "a"}')""")
+    node.sql("""CALL erase('pairs', '{"meter": 4711, "site": "a"}', doubtful_rows => 'erase')""")
     assert send()["erased"] == 4
     assert node.sql(keys) == [(8, "a"), (9, "a")]
     assert node.sql("SELECT 1 FROM pairs_aside WHERE aside_cause NOT LIKE '%soon\"%'") == []
@@ -72,7 +72,7 @@ def test_an_invalid_row_that_gives_its_key_twice_goes_with_either(shared_cluster
     lines = ['{"id": 4711, "id": 5}', '{"ID": 4711, "id": 5}', '{"id": 5, "id": 4711}', '{"id": 5, "id": 6}']
     node.http("/v1/tables/twice/records?on_error=aside", "\n".join(lines),
               {"Content-Type": "application/x-ndjson"})
-    node.sql("""CALL erase('twice', '{"id": 4711}')""")
+    node.sql("""CALL erase('twice', '{"id": 4711}', doubtful_rows => 'erase')""")
     assert node.sql("SELECT aside_raw FROM twice_aside") == [(lines[-1],)]
 
 
@@ -86,7 +86,7 @@ def test_an_invalid_row_that_is_cut_before_its_key_goes_with_any(shared_cluster:
     for lines in map(json.dumps, objects), ["note,id,ts", f"valid,1,{at(0)}", *rows]:
         reply = node.http("/v1/tables/long/records?on_error=aside", "\n".join(lines) + "\n")
         assert len(reply.json()["aside"]) == 3
-    node.sql("""CALL erase('long', '{"id": 4711}')""")
+    node.sql("""CALL erase('long', '{"id": 4711}', doubtful_rows => 'erase')""")
     assert sorted(node.sql("SELECT left(aside_raw, 8) FROM long_aside")) == [("otherxxx",), ('{"id": 9',)]
 
 
@@ -166,15 +166,15 @@ def test_a_restored_dimension_loses_its_invalid_rows(shared_cluster: Cluster, tm
     customers.erase(63)
     customers.sql("DROP TABLE $t CASCADE")
     shared_cluster.run("restore", tmp_path, "--table", customers.table)
-    assert customers.sql("SELECT aside_raw FROM $t_homes_aside") == [(None,)]
+    assert [meter(64) in raw for (raw,) in customers.sql("SELECT aside_raw FROM $t_homes_aside")] == [True]
     assert customers.send([invalid_home(63)], "_homes") == {"erased": 1}
     assert customers.states() != [("purged", None)] or not traces(63, shared_cluster)
     customers.sql("VACUUM $t")
     assert traces(63, shared_cluster) == set()
 
 
-def test_a_restore_after_an_erasure_leaves_out_the_text_of_invalid_rows(cluster: Cluster,
-                                                                        tmp_path: Path) -> None:
+def test_a_restore_leaves_out_the_text_of_an_erased_keys_invalid_rows(cluster: Cluster,
+                                                                      tmp_path: Path) -> None:
     """The erasure cannot have found those that had expired by then, and left only the hash of its key."""
     customers = with_invalid_homes(cluster, 65, 66)
     invalid = [record(number, seconds) | {"kw": "none"} for number in (65, 66) for seconds in range(10)]
@@ -196,13 +196,15 @@ def test_a_restore_after_an_erasure_leaves_out_the_text_of_invalid_rows(cluster:
     customers.sql("DROP TABLE $t CASCADE")
     cluster.run("restore", tmp_path, "--table", customers.table)
     assert customers.sql(heads) == original[1]
-    left = """SELECT aside_reason, meter, aside_raw, aside_cause LIKE '%left out%', count(*) FROM {}
-              GROUP BY 1, 2, 3, 4"""
-    assert sorted(customers.sql(left.format("$t_aside"))) == [
-        ("invalid", None, None, True, 20), ("replaced", meter(66), None, None, 1)]
-    assert customers.sql(left.format("$t_homes_aside")) == [("invalid", None, None, True, 2)]
+    left = """SELECT aside_reason, meter, aside_cause LIKE '%left out%', count(aside_raw), count(*) FROM {}
+              GROUP BY 1, 2, 3 ORDER BY 1, 2"""
+    assert customers.sql(left.format("$t_aside")) == [
+        ("invalid", meter(66), False, 10, 10), ("invalid", None, True, 0, 10),
+        ("replaced", meter(66), None, 0, 1)]
+    assert customers.sql(left.format("$t_homes_aside")) == [
+        ("invalid", meter(66), False, 1, 1), ("invalid", None, True, 0, 1)]
     customers.sql("VACUUM")
     eventually(lambda: not traces(65, cluster))
 
-    customers.send(invalid[-1:])
-    assert customers.sql("SELECT count(aside_raw) FROM $t_aside") == [(1,)]
+    customers.send(invalid[:1])
+    assert customers.sql("SELECT count(aside_raw) FROM $t_aside") == [(11,)]

@@ -10,7 +10,6 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.erasure import Customers, meter, previous_release, record, release_0_5_0, upgrade
-from harness.known import known_issue, where_it_shows
 from harness.postgres import ask
 
 pytestmark = pytest.mark.slow
@@ -37,15 +36,9 @@ def test_a_restore_asks_about_a_table_that_0_5_0_dropped(make_cluster: Callable[
     assert dropped.counts() == {1: 1, 2: 1}
 
 
-@pytest.mark.parametrize("has_old_leader", [False, pytest.param(True, marks=known_issue(
-    "before-finalizing: a catalog's leader of 0.5.1 does not tell an erasure of a drop"))])
+@pytest.mark.parametrize("has_old_leader", [False, True])
 def test_an_erasure_that_meets_a_drop_fails_or_is_restored(make_cluster: Callable[..., Cluster],
                                                            tmp_path: Path, has_old_leader: bool) -> None:
-    for number in range(3 if has_old_leader else 1):  # After a stall, the erasure comes too late.
-        erase_during_a_drop(make_cluster, tmp_path / str(number), has_old_leader)
-
-
-def erase_during_a_drop(make_cluster: Callable[..., Cluster], backup: Path, has_old_leader: bool) -> None:
     """The statement's other table has no majority, which holds up the drop after it has the receipts."""
     cluster = previous_release(make_cluster(6, ["--memory", "400MiB"]))
     keepers = re.findall(r"(\S+) +- +up +1 ", cluster.run("status", "--wait", 120).stdout)
@@ -65,7 +58,7 @@ def erase_during_a_drop(make_cluster: Callable[..., Cluster], backup: Path, has_
 
     customers, stuck = table_with(0), table_with(2)
     customers.send([record(1, 0), record(2, 0)])
-    cluster.run("backup", backup)
+    cluster.run("backup", tmp_path)
     with eraser.connect() as erasing, eraser.connect() as dropper, ThreadPoolExecutor() as pool:
         for node in silent:
             node.pause()
@@ -78,6 +71,6 @@ def erase_during_a_drop(make_cluster: Callable[..., Cluster], backup: Path, has_
     assert error in (None, "42P01", "57P03")
     cluster.await_health()
     eraser.sql(f"DROP TABLE IF EXISTS {customers.table}")
-    cluster.run("restore", backup, "--table", customers.table)
-    with where_it_shows():
-        assert error or customers.counts() == {2: 1}
+    cluster.run("restore", tmp_path, "--table", customers.table)
+    assert error or customers.counts() == {2: 1}
+    assert error or not has_old_leader

@@ -20,16 +20,18 @@ def test_a_backup_of_0_4_loses_the_text_of_its_invalid_rows(cluster: Cluster, tm
     counts = "SELECT left(aside_raw, 3), count(*) FROM t_aside GROUP BY 1 ORDER BY 1"
     cluster.run("restore", tmp_path / "backup")
     assert cluster[0].sql(counts) == [("ann", 6), ("bob", 6)]
-    cluster[0].sql("""CALL erase('t', '{"meter": "ann"}')""")
+    cluster[0].sql("""CALL erase('t', '{"meter": "ann"}', doubtful_rows => 'erase')""")
     cluster[0].sql("DROP TABLE t")
-    cluster.run("restore", tmp_path / "backup")
+    assert "--doubtful-rows" in cluster.run("restore", tmp_path / "backup", check=False).stderr
+    cluster.run("restore", tmp_path / "backup", "--doubtful-rows=erase")
     assert cluster[0].sql(counts) == [(None, 12)]
 
 
 def test_erasures_reach_a_backup_of_the_previous_release_throughout_an_upgrade(
         make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    def run_previous(*arguments: str | Path) -> None:
-        subprocess.run([PREVIOUS, *arguments, "--cluster", cluster.addresses], check=True, timeout=120)
+    def run_previous(*arguments: str | Path, check: bool = True) -> str:
+        return subprocess.run([PREVIOUS, *arguments, "--cluster", cluster.addresses], check=check, text=True,
+                              stderr=subprocess.PIPE, timeout=120).stderr
 
     def start_this_release(*nodes: int) -> None:
         for index in nodes:
@@ -48,7 +50,9 @@ def test_erasures_reach_a_backup_of_the_previous_release_throughout_an_upgrade(
     run_previous("backup", tmp_path)
     start_this_release(0)
     for customers in plain, faulty:
+        customers.node = cluster[1]  # A node of this release may have to wait for the catalog's leader.
         customers.erase(1)
+        customers.node = cluster[0]
     plain.sql("VACUUM $t")
     plain.sql("ALTER TABLE $t RENAME TO renamed")
     plain.sql("DROP TABLE renamed")
@@ -63,9 +67,8 @@ def test_erasures_reach_a_backup_of_the_previous_release_throughout_an_upgrade(
     assert faulty.sql("SELECT DISTINCT meter, aside_cause LIKE '%meter%' FROM $t_aside") == [(None, False)]
 
     start_this_release(1, 2)
-    run_previous("restore", tmp_path, "--table", faulty.table, "--as", "earlier")
+    assert "nothing shows whose" in run_previous(*copy, "earlier", check=False)
     upgrade(cluster)
-    cluster.run(*copy, "later")
-    for table in "earlier", "later":
-        assert faulty.counts(table) == {2: 1}
-        assert faulty.sql(f"SELECT aside_raw FROM {table}_aside") == [(None,)]
+    cluster.run(*copy, "later", "--doubtful-rows=erase")
+    assert faulty.counts("later") == {2: 1}
+    assert faulty.sql("SELECT aside_raw FROM later_aside") == [(None,)]

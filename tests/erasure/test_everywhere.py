@@ -86,7 +86,7 @@ def test_no_read_and_no_file_has_them_once_they_are_purged(make_cluster: Callabl
     cluster.run("backup", tmp_path)
     restored = make_cluster()
     restored.form()
-    restored.run("restore", tmp_path, "--backup", first.name)
+    restored.run("restore", tmp_path, "--backup", first.name, "--doubtful-rows=erase")
     customers.node = restored[0]
     check_purged(customers, restored)
 

@@ -4,6 +4,7 @@ import json
 from collections.abc import Callable
 from contextlib import closing
 
+import psycopg
 import pytest
 
 from harness.broker import Broker
@@ -25,6 +26,12 @@ def test_an_erasure_takes_the_last_part_too(make_cluster: Callable[..., Cluster]
         topic.subscribe(", readers = 1")
         eventually(lambda: topic.committed() == 3)
         topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+    for node in cluster.nodes:
+        node.program = None
+    cluster.restart()
+    cluster.await_health()
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="in parts"):
+        topic.node.sql(f"""CALL erase('{topic.table}', '{{"meter": 4711}}', doubtful_rows => 'erase')""")
     upgrade(cluster)
     assert len(topic.aside()) == 5
     topic.node.sql(f"""CALL erase('{topic.table}', '{{"meter": 4711}}')""")

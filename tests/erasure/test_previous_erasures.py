@@ -51,7 +51,7 @@ def test_a_restore_blanks_the_cut_window_that_it_blanked(make_cluster: Callable[
     cluster.run("backup", saved)
     upgrade(cluster)
     customers.sql("DROP TABLE $t CASCADE")
-    cluster.run("restore", saved, "--backup", first.name, "--table", customers.table)
+    cluster.run("restore", saved, "--backup", first.name, "--table", customers.table, "--doubtful-rows=erase")
     for view in "each", "coarse":
         assert customers.counts(f"$t_{view}", "sum(n)") == {0: 2}
 

@@ -148,6 +148,23 @@ def test_so_it_is_for_a_copy_of_a_copy_that_only_a_backup_has(
     assert restored_meters(other, customers, tmp_path, "--backup", first, "--erasures-of-copies=apply") == {3}
 
 
+def test_so_it_is_for_another_copy_that_has_taken_the_copys_place(cluster: Cluster, customers: Customers,
+                                                                  tmp_path: Path) -> None:
+    def roll_back() -> None:
+        cluster.run("restore", tmp_path, "--backup", first, "--table", customers.table, "--as", "copy")
+        customers.sql("DROP TABLE $t")
+        customers.sql("ALTER TABLE copy RENAME TO $t")
+
+    [first] = names(tmp_path)
+    roll_back()
+    cluster.run("backup", tmp_path)
+    roll_back()
+    customers.erase(1)
+    customers.sql("DROP TABLE $t")
+    assert "--erasures-of-copies=apply" in restored_meters(cluster, customers, tmp_path)
+    assert restored_meters(cluster, customers, tmp_path, "--erasures-of-copies=apply") == {3}
+
+
 def test_nobody_is_asked_about_a_key_that_the_table_has_erased_too(cluster: Cluster, customers: Customers,
                                                                    tmp_path: Path) -> None:
     cluster.run("restore", tmp_path, "--table", customers.table, "--as", "copy")
@@ -164,7 +181,8 @@ def test_a_table_that_takes_a_former_copys_name_is_still_itself(cluster: Cluster
     customers.sql("DROP TABLE $t, old")
     cluster.run("restore", tmp_path, "--table", customers.table)
     customers.erase(1)
-    cluster.run("restore", tmp_path, "--table", "old")
+    assert "--erasures-of-copies" in cluster.run("restore", tmp_path, "--table", "old", check=False).stderr
+    cluster.run("restore", tmp_path, "--table", "old", "--erasures-of-copies=ignore")
     assert customers.counts("old") == {1: 1, 3: 1}
     customers.sql("DROP TABLE old")
     customers.sql("ALTER TABLE $t RENAME TO old")

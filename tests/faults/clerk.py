@@ -341,6 +341,9 @@ class Clerk(Inspector):
         return True
 
     def erase_past(self) -> bool:
+        """It is refused during an upgrade, since the table has colocated dimensions."""
+        if self.run.is_upgrading:
+            return False
         before = self.past(FIRST)
         if before < self.grid.first_whole_hour():   # Nothing finer is left to divide an hour by.
             before -= before % HOUR_MS

@@ -52,6 +52,8 @@ class Caller(Actor):
 class Restater(Caller):
     def __call__(self) -> None:
         for _ in self.ticks(5, 20):
+            if self.run.is_upgrading:   # It is refused until then.
+                continue
             since = now_ms() - self.random.randrange(ALLOWED_LATENESS_MS, 60_000)
             self.call_until_done("restate", since, since + self.random.randrange(500, 4000))
 

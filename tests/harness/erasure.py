@@ -165,17 +165,16 @@ class Customers:
         eventually(lambda: self.sql("CALL seal('$t', now())") or not self.sql("SELECT 1 FROM $t LIMIT 1"),
                    120)
 
-    def erase(self, *numbers: int, before: float | None = None) -> list[str]:
+    def erase(self, *numbers: int, before: float | None = None, doubtful_rows: str = "") -> list[str]:
         """Returns its warnings."""
         keys = [{"meter": meter(number)} for number in numbers]
         arguments = [self.table, json.dumps(keys[0] if len(keys) == 1 else keys)]
+        named = {"before": "" if before is None else at(before), "doubtful_rows": doubtful_rows}
+        more = "".join(f", {name} => '{value}'" for name, value in named.items() if value)
         warnings: list[str] = []
         with self.node.connect() as connection:
             connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary or ""))
-            if before is None:
-                connection.execute("CALL erase(%s, %s)", arguments)
-            else:
-                connection.execute("CALL erase(%s, %s, before => %s)", [*arguments, at(before)])
+            connection.execute(f"CALL erase(%s, %s{more})".encode(), arguments)
         return warnings
 
     def counts(self, source: str = "$t", count: str = "count(*)") -> dict[int, int]:

@@ -186,7 +186,7 @@ def test_an_erasure_finds_a_key_of_bytes_however_it_was_written(shared_cluster: 
     invalid = "".join(f"{key},{at(0)},1,2,3\n" for key in ("\\x6a6b", "\\x6A6B", "jk", "other"))
     valid = f"id,ts,due,frame\njk,{at(0)},,\nkept,{at(0)},,\n"
     post(node, "erased", valid + invalid, "text/csv", "on_error=aside")
-    node.sql("""CALL erase('erased', '{"id": "\\\\x6a6b"}')""")
+    node.sql("""CALL erase('erased', '{"id": "\\\\x6a6b"}', doubtful_rows => 'erase')""")
     assert node.sql("SELECT id FROM erased") == [(b"kept",)]
     assert node.sql("SELECT split_part(aside_raw, ',', 1) FROM erased_aside") == [("other",)]
 

@@ -92,7 +92,7 @@ def test_an_erasure_takes_every_part_of_a_long_message(shared_cluster: Cluster, 
     topic.subscribe(", readers = 1")
     eventually(lambda: topic.committed() == 2)
     assert len(topic.aside()) == 4
-    topic.node.sql(f"""CALL erase('{topic.table}', '{{"meter": 4711}}')""")
+    topic.node.sql(f"""CALL erase('{topic.table}', '{{"meter": 4711}}', doubtful_rows => 'erase')""")
     assert topic.aside("left(aside_raw, 20)") == [('{"meter": 9}',)]
 
 

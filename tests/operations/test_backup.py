@@ -294,6 +294,27 @@ def test_finals_that_were_restated_still_say_so(cluster: Cluster, tmp_path: Path
     assert node.sql(windows) == [restated, restated, final, restated, final, final]
 
 
+@pytest.mark.parametrize("placing", ["", ", colocate_with = 't'"], ids=["small", "colocated"])
+def test_so_do_those_that_a_dimension_has_restated(cluster: Cluster, tmp_path: Path, placing: str) -> None:
+    node = cluster[0]
+    node.sql("CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts)")
+    for name in "changed", "steady":
+        node.sql(f"""CREATE TABLE {name} (id int, since timestamptz, cents int, PRIMARY KEY (id, since))
+                     WITH (valid_from = since{placing})""")
+        node.sql(f"INSERT INTO {name} VALUES (1, '2020-01-01Z', 300)")
+        node.sql(f"""CREATE MATERIALIZED VIEW by_{name} AS SELECT window_end, sum(cents)
+                     FROM TUMBLE(t, ts, '1 day') JOIN AS_OF({name}, ts) USING (id) GROUP BY 1""")
+    node.sql("INSERT INTO t VALUES (1, '2024-01-01Z'); CALL seal('t', '2024-01-03Z')")
+    node.sql("UPDATE changed SET cents = 30")
+    statuses = "SELECT a.window_status, b.window_status FROM by_changed a, by_steady b"
+    eventually(lambda: node.sql(statuses)[0][0] == "restated")
+    before = node.sql(statuses)
+    cluster.run("backup", tmp_path)
+    node.sql("DROP TABLE t, changed, steady CASCADE")
+    cluster.run("restore", tmp_path)
+    assert node.sql(statuses) == before
+
+
 def test_the_first_late_record_of_a_key_is_still_first_after_a_restore(
         cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     create(cluster[0])

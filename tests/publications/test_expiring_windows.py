@@ -7,8 +7,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.erasure import unfinalized
-from harness.known import known_issue, where_it_shows
+from harness.erasure import unfinalized, upgrade
 from harness.meters import START, at, reading, retention_from
 from harness.published import Alarms, Destinations, copy_at
 from harness.receiver import Post, Receiver
@@ -110,15 +109,19 @@ def test_a_publication_stops_if_it_cannot_send_such_a_change(cluster: Cluster,
     eventually(lambda: alarms.status("state = 'stopped' AND error LIKE 'retention has removed%'"))
 
 
-@known_issue("before-finalizing: a publication whose hold has run out skips a change of an expiring window")
-def test_before_finalizing_it_stops_or_sends_the_change(make_cluster: Callable[..., Cluster],
-                                                        destinations: Destinations) -> None:
-    alarms = change_and_expire(unfinalized(make_cluster()), destinations, "erasure", "0")
-    alarms.close_window(3510, {2: 10})
-    stopped = "state = 'stopped'"
-    eventually(lambda: alarms.status(stopped) or (at(3510), 2) in copy_at(destinations.receiver))
-    with where_it_shows():
-        assert alarms.status(stopped) or (at(10), 1) not in copy_at(destinations.receiver)
+def test_before_finalizing_its_hold_does_not_run_out(make_cluster: Callable[..., Cluster],
+                                                     destinations: Destinations) -> None:
+    cluster = unfinalized(make_cluster())
+    alarms = change_while_down(cluster, destinations, "erasure", "0")
+    holder = f"SELECT retention_held_by FROM millrace.tables WHERE table_name = '{alarms.table}'"
+    # The window before the erased one goes, and the other stays for longer than any hold of 0.
+    eventually(lambda: (at(-120), 2) not in alarms.rows(), 120)
+    with pytest.raises(AssertionError, match="still False"):
+        eventually(lambda: (at(10), 2) not in alarms.rows(), 30)
+    assert "publication" in alarms.node.sql(holder)[0][0]
+    bring_back(cluster, destinations.receiver)
+    eventually(lambda: (at(10), 1) not in copy_at(destinations.receiver))
+    eventually(lambda: (at(10), 2) not in alarms.rows(), 120)
 
 
 @pytest.mark.parametrize("hold", ["0", "2 hours"])
@@ -204,6 +207,20 @@ def test_a_saved_window_stays_until_its_erasure_is_sent(cluster: Cluster, destin
     eventually(lambda: copy_at(destinations.receiver) == CHANGED)
     eventually(lambda: len(alarms.rows()) == 1, 120)
     assert alarms.status("state") == "running"
+
+
+def test_before_finalizing_a_published_saved_window_stays(make_cluster: Callable[..., Cluster],
+                                                          destinations: Destinations) -> None:
+    cluster = unfinalized(make_cluster())
+    alarms = outlive_records(cluster, destinations, "2 hours")
+    erase_while_disabled(alarms)
+    holder = f"SELECT retention_held_by FROM millrace.tables WHERE saved_windows_of = '{alarms.view}'"
+    eventually(lambda: "finalized" in (alarms.node.sql(holder)[0][0] or "") or len(alarms.rows()) == 1, 120)
+    cluster.restart()
+    alarms.alter("enabled = true")
+    eventually(lambda: copy_at(destinations.receiver) == CHANGED)
+    upgrade(cluster)
+    eventually(lambda: len(alarms.rows()) == 1, 120)
 
 
 def test_saved_windows_expire_and_a_publication_goes_on_amid_erasures(cluster: Cluster,

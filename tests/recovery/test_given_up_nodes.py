@@ -5,6 +5,7 @@ import subprocess
 from collections.abc import Callable
 from typing import Any
 
+import psycopg
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, Node, eventually, millrace
@@ -88,6 +89,23 @@ def test_one_that_is_started_with_rejoin_at_once_never_serves(cluster: Cluster) 
     cluster[0].rejoin()
     assert (cluster[0].data / "set-aside-1/log").exists()
     assert meters_in(cluster[0], meters) == [0]
+
+
+def test_no_erasure_is_purged_while_a_node_has_data_set_aside(cluster: Cluster) -> None:
+    meters, _ = lose_two(cluster)
+    for node in cluster.nodes[:2]:
+        node.rejoin()
+    cluster.await_health()
+    shutil.rmtree(cluster[1].data / "set-aside-1")
+    meters.node.sql(f"""CALL erase('{meters.table}', '{{"meter": 0}}')""")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState,
+                       match=f"delete set-aside-1 on {cluster[0].address}$"):
+        meters.node.sql(f"VACUUM {meters.table}")
+    state = "SELECT state, waiting_for FROM millrace.erasures"
+    eventually(lambda: meters.node.sql(state) == [("purging", cluster[0].address)])
+    shutil.rmtree(cluster[0].data / "set-aside-1")
+    meters.node.sql(f"VACUUM {meters.table}")
+    eventually(lambda: meters.node.sql(state) == [("purged", None)])
 
 
 def test_what_they_acknowledge_out_of_the_survivors_reach_stays_theirs(cluster: Cluster) -> None:

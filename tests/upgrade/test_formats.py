@@ -133,9 +133,14 @@ def check_whole(node: Node, archive: Path) -> None:
     if not archive.name.startswith(("0.1.", "0.2.")):
         check_views_since_0_3(ask)
     if is_since_0_5(archive):
-        check_late_records_since_0_5(ask)
         check_billing_since_0_5(node)
 
+
+def check_restating(node: Node, archive: Path) -> None:
+    """After an upgrade from 0.5.1, that needs it to be finalized."""
+    ask = partial(node.sql, **ADMIN)
+    if is_since_0_5(archive):
+        check_late_records_since_0_5(ask)
     # Keys still hash to the partitions that hold them, so what is sent again is not stored again.
     stored.send(node, stored.RECORDS[::50], **ADMIN)
     ask(f"CALL restate('readings', '{stored.START}', '{stored.SEAL}')")
@@ -150,6 +155,9 @@ def test_a_stored_cluster_opens_whole(unpacked: Cluster, archive: Path) -> None:
         assert ask("SELECT publication, state FROM millrace.publications") == [("bills", "disabled")]
         erasures = "SELECT object FROM millrace.audit_log WHERE action = 'ERASE'"
         eventually(lambda: ask(erasures) == [("billed",)] * 3)
+    eventually(lambda: unpacked[1].sql("SELECT count(release) FROM millrace.nodes", **ADMIN) == [(3,)])
+    stored.run_as_admin(unpacked, "upgrade", "--finalize", "--yes")
+    check_restating(unpacked[1], archive)
 
 
 def test_newer_rules_for_a_zone_restate_the_views_of_0_4(tmp_path: Path) -> None:
@@ -177,6 +185,7 @@ def test_so_would_one_that_this_program_stored_and_its_backup(
     restored.run("restore", tmp_path / "backup")
     for node in cluster[1], restored[1]:
         check_whole(node, Path("unreleased"))
+        check_restating(node, Path("unreleased"))
 
 
 @pytest.mark.parametrize("archive", sorted(stored.BACKUPS.glob("*.tar.xz")), ids=lambda path: path.name)
@@ -188,6 +197,7 @@ def test_a_stored_backup_is_restored_whole(archive: Path, make_cluster: Callable
     names_no_feeds = archive.name.startswith(("0.1.", "0.2.", "0.3."))
     assert ("CALL close_feed" in cluster.run("restore", tmp_path / "backup").stdout) == names_no_feeds
     check_whole(cluster[1], archive)
+    check_restating(cluster[1], archive)
 
 
 def test_a_restore_applies_later_erasures_to_windows_of_0_4(make_cluster: Callable[..., Cluster],
@@ -222,7 +232,8 @@ def test_an_upgraded_cluster_applies_its_erasures_to_a_backup_of_0_4(tmp_path: P
         stored.run_as_admin(cluster, "upgrade", "--finalize", "--yes")
         ask = partial(cluster[0].sql, **ADMIN)
         ask(f"CALL erase('readings', '{json.dumps([{'id': stored.LATE[0]}, {'id': stored.RECORDS[5][0]}])}')")
-        stored.run_as_admin(cluster, "restore", tmp_path / "backup", "--table", "readings", "--as", "copy")
+        stored.run_as_admin(cluster, "restore", tmp_path / "backup", "--table", "readings", "--as", "copy",
+                            "--doubtful-rows=erase")
         for rows in "SELECT id, ts FROM {} ORDER BY 1, 2", "SELECT id, ts FROM {}_aside ORDER BY 1, 2":
             assert ask(rows.format("copy")) == ask(rows.format("readings"))
         key, ts = stored.RECORDS[5][:2]

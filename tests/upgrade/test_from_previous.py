@@ -67,6 +67,7 @@ def test_every_answer_is_right_on_the_way_there_and_back_and_there_again(
         eventually(lambda: "no way back" in cluster.run("upgrade").stdout)
         cluster.run("upgrade", "--finalize", "--yes")
         await_each_change()
+        utility.is_finalized = True
         cluster.restart()
         await_each_change()
         is_upgraded.set()

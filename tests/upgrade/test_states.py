@@ -35,6 +35,7 @@ def test_an_unfinished_restatement_shows_what_it_has_moved_and_can_be_repeated(t
 
         first, second, third = check_views("final")
         assert first == 2 * METERS >= second > third == METERS
+        eventually(lambda: cluster.run("upgrade", "--finalize", "--yes", check=False).returncode == 0)
         cluster[0].sql(f"CALL restate('t', '{START + timedelta(minutes=1)}', '{SEAL}')")
         assert check_views("restated") == [2 * METERS] * 3
 

@@ -56,6 +56,7 @@ class Utility:
         self.meters = list(range(6))
         self.erased_before: dict[int, int] = {}
         self.now = FIRST_SECOND
+        self.is_finalized = False
         self.history: list[Records] = [{}]  # The readings after each step.
         for statement in SCHEMA.split(";"):
             cluster[0].sql(statement)
@@ -121,7 +122,11 @@ class Utility:
     def erase_past(self) -> None:
         meter, before = self.past_key()
         feeder = in_force(self.tables["topology"], meter, before)
-        self.sql(f"""CALL erase('readings', '{{"meter": {meter}}}', before => '{at(before)}')""")
+        try:
+            self.sql(f"""CALL erase('readings', '{{"meter": {meter}}}', before => '{at(before)}')""")
+        except psycopg.errors.FeatureNotSupported:
+            assert not self.is_finalized
+            return  # The check that follows shows that it has erased nothing.
         self.forget(meter, before)
         if feeder is not None:
             self.tables["topology"][meter, before] = feeder

@@ -187,13 +187,15 @@ def test_views_of_the_previous_release_keep_their_joins(make_cluster: Callable[.
     assert bills.cents("{t}_right") == [10, 25, 30]
 
 
-@pytest.mark.parametrize("past_the_edge, readings", [(0, 2), (0.000001, 1)])
 def test_an_erasure_ends_the_bills_through_its_time_and_spares_the_later_ones(
-        shared_cluster: Cluster, past_the_edge: float, readings: int) -> None:
+        shared_cluster: Cluster) -> None:
     bills = Bills(shared_cluster[0], True)
     bills.create("right")
-    bills.sql(f"""CALL erase('{{t}}', '{{"meter": 1}}', before => '{at(120 + past_the_edge)}')""")
-    assert bills.sql("SELECT count(*) FROM {t}") == [(readings,)]
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match=f"give {at(120)[:19]}.000001Z"):
+        bills.sql(f"""CALL erase('{{t}}', '{{"meter": 1}}', before => '{at(120)}')""")
+    assert bills.cents("{t}_right") == [10, 20, 30]
+    bills.sql(f"""CALL erase('{{t}}', '{{"meter": 1}}', before => '{at(120.000001)}')""")
+    assert bills.sql("SELECT count(*) FROM {t}") == [(1,)]
     assert bills.cents("{t}_right") == [30]
 
 

@@ -5,6 +5,7 @@
 
 #include "backup/store/object_store.h"
 #include "catalog/replication/client.h"
+#include "partition/table/doubtful_rows.h"
 
 namespace millrace::backup {
 
@@ -54,9 +55,10 @@ struct RestoreOptions {
   bool with_subscriptions = true;
   // Whether to go on although some erasures cannot be learnt. Their keys may then come back.
   bool accepts_missing_erasures = false;
-  // Whether the erasures that only a copy of a table knows count for that table. If there are any, the
-  // restore fails unless this is given.
+  // Whether the erasures that only a table's original or another of its copies knows count for that table. If
+  // there are any, the restore fails unless this is given.
   std::optional<bool> applies_erasures_of_copies;
+  partition::DoubtfulRows doubtful_rows = partition::DoubtfulRows::kAsk;  // See backup/node/doubtful_rows.h.
 };
 
 // The cluster must have none of the tables, views and subscriptions that it is to get.

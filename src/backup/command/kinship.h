@@ -12,13 +12,4 @@ partition::Ancestry ancestry_of(uint64_t cluster, partition::TableId table, part
 // For the table that `restore --as` makes.
 partition::Ancestry ancestry_of_copy(partition::Ancestry original, uint64_t random);
 
-enum class Kinship : uint8_t {
-  kSame,  // Its erasures are the table's.
-  kCopy,  // It may have taken the table's place or not, which only the operator knows.
-  kOther,
-};
-
-// What `other` is to `table`. They have one erasure secret, so restores have made both from the same table.
-Kinship kinship(const partition::Ancestry& table, const partition::Ancestry& other);
-
 }  // namespace millrace::backup

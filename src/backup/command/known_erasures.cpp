@@ -202,7 +202,7 @@ class Search {
       if (!co_await erases_more(of_copy, known, began_at)) continue;
       throw Error(
           kNeedsOperator,
-          R"(keys were erased from "{0}", a copy or an earlier restore of "{1}", and not from that table itself, )"
+          R"(keys were erased from "{0}", a copy, an original or an earlier restore of "{1}", and not from that table itself, )"
           R"(so nothing was restored: add --erasures-of-copies=apply if it had taken the table's place, )"
           "and otherwise --erasures-of-copies=ignore",
           copy.name, table_.name);
@@ -220,9 +220,10 @@ class Search {
   Sources* sources_for(const State& state, TableId id, const auto& other) {
     if (other.erasure_secret != table_.erasure_secret) return nullptr;
     const partition::Ancestry ancestry = ancestry_of(state.cluster, id, other.ancestry);
-    const Kinship kin = kinship(ancestry_, ancestry);
-    if (kin == Kinship::kSame) return &own_;
-    if (kin == Kinship::kOther || options_.applies_erasures_of_copies == false) return nullptr;
+    if (ancestry.identity == ancestry_.identity) return &own_;
+    // Restores have made both from one table. However they descend from it, either may have taken the other's
+    // place, which only the operator knows.
+    if (options_.applies_erasures_of_copies == false) return nullptr;
     Copy& copy = copies_[ancestry.identity];
     copy.name = other.name;
     return &copy.sources;

@@ -17,6 +17,8 @@ bool erases_any_key(const Batch& receipts) {
 
 Task<> LaterBackups::read(const Session& session, const Archive* archive, const RestoreOptions& options,
                           const catalog::State& wanted) {
+  doubtful_ = options.doubtful_rows;
+  if (doubtful_ != partition::DoubtfulRows::kAsk) refuse_until_finalized("--doubtful-rows");
   if (archive != nullptr) began_at_ = (co_await archive->read_manifest(options.backup)).began_at;
   std::vector<partition::TablePtr> tables;
   for (const auto& [name, table] : wanted.tables)
@@ -24,20 +26,28 @@ Task<> LaterBackups::read(const Session& session, const Archive* archive, const 
   tables_ = co_await find_known_erasures(session, archive, options, contents_, began_at_, std::move(tables));
   for (const auto& [id, known] : tables_) {
     const partition::TablePtr table = catalog::find(contents_.catalog.tables, id);
-    for (const partition::PartitionId partition : table->partition_ids()) {
-      const LaterErasures erasures = erasures_in(*table, partition);
-      if (archive == nullptr ? std::ranges::any_of(erasures.given, erases_any_key)
-                             : erases_any_key(co_await read_receipts(*archive, erasures))) {
-        erased_.insert(id);
-        break;
-      }
-    }
     const bool may_have_invalid_rows = contents_.tables.at(id).total(&SavedPartition::set_aside) > 0 ||
                                        std::ranges::any_of(wanted.tables, [&](const auto& named) {
                                          return named.second->colocate_with == id;
                                        });
-    if (erase_from(id) && may_have_invalid_rows)
-      refuse_before_layout_8(
+    bool has_any = false;
+    ErasedKeyList keys;
+    const auto note = [&](const Batch& receipts) {
+      has_any |= erases_any_key(receipts);
+      keys.add(receipts);
+    };
+    for (const partition::PartitionId partition : table->partition_ids()) {
+      const LaterErasures erasures = erasures_in(*table, partition);
+      if (archive == nullptr) {
+        std::ranges::for_each(erasures.given, note);
+      } else {
+        note(co_await read_receipts(*archive, erasures));
+      }
+    }
+    if (!has_any) continue;
+    erased_[id] = keys.packed();
+    if (may_have_invalid_rows)
+      refuse_until_finalized(
           "restoring a table with rows set aside or a colocated dimension after an erasure");
   }
 }
@@ -70,7 +80,9 @@ LaterErasures LaterBackups::erasures_in(const partition::TableDef& table,
   for (partition::PartitionId id = 0; id < own.size(); ++id) {
     if (own[id].receipts && concerns(id)) erasures.applied.push_back(*own[id].receipts);
   }
+  erasures.doubtful = doubtful_;
   erasures.drops_invalid_texts = erase_from(table.id);
+  if (erase_from(table.id)) erasures.erased_keys = erased_.at(table.id);
   if (!tables_.contains(source)) return erasures;
   for (const auto& [id, file] : tables_.at(source).files) {
     if (concerns(id)) erasures.receipts.push_back(file);

@@ -1,8 +1,6 @@
 // Tells each partition of a restore which erasures to apply.
 #pragma once
 
-#include <set>
-
 #include "backup/command/known_erasures.h"
 #include "backup/node/protocol.h"
 
@@ -26,7 +24,8 @@ class LaterBackups {
   const Contents& contents_;
   Timestamp began_at_ = kBeginningOfTime;  // Their backup. One of 0.4.0 is older than any erasure.
   std::map<partition::TableId, KnownReceipts> tables_;
-  std::set<partition::TableId> erased_;
+  std::map<partition::TableId, Bytes> erased_;  // As LaterErasures::erased_keys.
+  partition::DoubtfulRows doubtful_ = partition::DoubtfulRows::kAsk;
 };
 
 }  // namespace millrace::backup

@@ -132,13 +132,24 @@ class TableRestorer {
     return 1 + std::max({*last, saved_.changes.last(), now});
   }
 
+  // For Change::dimension. If that is not restored, the table's own id stands in, which none of its views
+  // joins.
+  uint32_t dimension_now(const catalog::State& present, uint32_t original) const {
+    if (original == 0 || original == partition::Change::kSeveralDimensions) return original;
+    const std::optional<std::string> name = contents_.catalog.name_of(original);
+    return name ? present.id_of(*name).value_or(id()) : id();
+  }
+
   Task<> restore_time() {
     partition::Router& router = table_.router;
     // A window that is not final yet has its first final to come.
     partition::ChangeHistory history = saved_.changes;
+    const catalog::State present = co_await session_.state();
     for (partition::ChangeHistory::Entry& entry : history.entries) {
-      for (partition::Change& change : entry.changes)
+      for (partition::Change& change : entry.changes) {
         change.seal = std::min(change.seal, saved_.watermark.value_or(kBeginningOfTime));
+        change.dimension = dimension_now(present, change.dimension);
+      }
     }
     if (const std::optional<uint32_t> number = restatement_after_saved_windows()) {
       const Timestamp open = saved_.watermark.value_or(session_.runtime().wall_time());
@@ -521,6 +532,7 @@ Task<> restore_contents(const Session& session, Contents contents, Loader& loade
   co_await fit_policies(session, contents.catalog);
   const catalog::State& original = contents.catalog;
   co_await clear_the_way(session, original);
+  const uint32_t first_new_id = (co_await session.state()).next_id;
   co_await restore_schemas(session, original);
 
   std::list<TableRestorer> tables;
@@ -540,7 +552,7 @@ Task<> restore_contents(const Session& session, Contents contents, Loader& loade
   const std::map<uint32_t, uint32_t> new_ids = new_ids_of(original, present);
   co_await restore_comments(session, original, new_ids);
   if (!original.users.empty() || !original.settings.empty())
-    co_await restore_users(session, original, new_ids);
+    co_await restore_users(session, original, new_ids, first_new_id);
   report_held_retentions(original, present, session.report);
   session.report(fmt::format(
       "Restored {} tables and {} views",

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/finalized.h"
 #include "catalog/model/roles.h"
 #include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
@@ -135,7 +136,8 @@ Task<> fit_policies(const Session& session, State& original) {
   }
 }
 
-Task<> restore_users(const Session& session, const State& original, std::map<uint32_t, uint32_t> new_ids) {
+Task<> restore_users(const Session& session, const State& original, std::map<uint32_t, uint32_t> new_ids,
+                     uint32_t first_new_id) {
   const State present = co_await session.state();
   catalog::AddUsers added{.all_create_views = original.all_create_views || some_need_public_create(present)};
   if (added.all_create_views != original.all_create_views) {
@@ -153,6 +155,7 @@ Task<> restore_users(const Session& session, const State& original, std::map<uin
     added.settings = original.settings;
   if (added.settings != original.settings && !has_same_settings(original, present))
     session.report("This cluster keeps its own settings for single sign-on, which differ from the backup's");
+  std::vector<std::string> left_out;
   // The catalog adds only those whose names are free. Of the others it notes which views they owned.
   for (const auto& [name, user] : original.users) {
     User& restored = added.users.emplace_back(*user);
@@ -172,6 +175,24 @@ Task<> restore_users(const Session& session, const State& original, std::map<uin
       const uint8_t kept = has_owner ? rights & ~catalog::kOwnsSchema : rights;
       if (kept != 0) restored.rights[id] = kept;
     }
+    if (!present.users.contains(name)) continue;
+    // What the cluster had before the restore, it may have revoked since the backup.
+    std::map<uint32_t, uint8_t> rights = restored.rights;
+    std::erase_if(rights,
+                  [&](const auto& on) { return on.first == kEveryRelation || on.first < first_new_id; });
+    if (rights.empty()) continue;
+    if (!has_namesake(present, *user) && is_finalized()) {
+      added.regained.push_back({{name, user->incarnation}, std::move(rights)});
+    } else {
+      left_out.push_back(name);
+    }
+  }
+  if (!left_out.empty()) {
+    session.report(
+        fmt::format("This cluster's own users and roles get none of the rights and ownership that the backup "
+                    "has for their "
+                    "names, so grant those again: {}",
+                    fmt::join(left_out, ", ")));
   }
   co_await add(session, std::move(added), present.requires_login());
 }

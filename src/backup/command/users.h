@@ -11,8 +11,9 @@ namespace millrace::backup {
 Task<> fit_policies(const Session& session, catalog::State& original);
 
 // Adds the users that the cluster lacks, in one change. A cluster that had none asks for a login from then
-// on. `new_ids` has the restored relations, by their ids in `original`.
+// on. `new_ids` has the restored relations, by their ids in `original`. Those from `first_new_id` on were
+// made by the restore, and users that the cluster still has regain their rights on them.
 Task<> restore_users(const Session& session, const catalog::State& original,
-                     std::map<uint32_t, uint32_t> new_ids);
+                     std::map<uint32_t, uint32_t> new_ids, uint32_t first_new_id);
 
 }  // namespace millrace::backup

@@ -36,13 +36,15 @@ Task<> send_records(const TableDef& table, feed::Request& request, const Batch& 
 
 // Each keeps its reason. Judged again, it might enter the table.
 Task<> send_aside(const TableDef& table, feed::Request& request, const Batch& batch,
-                  bool drops_invalid_texts) {
+                  const LaterErasures& erasures) {
   const size_t columns = table.schema.size();
   for (const Outcome reason : feed::kAsideReasons) {
     Batch rows = batch.take(rows_where(
         batch.rows, [&](size_t row) { return batch.columns[columns].string(row) == name_of(reason); }));
     if (rows.rows == 0) continue;
     if (reason == Outcome::kInvalid) {
+      const bool drops_invalid_texts =
+          erasures.drops_invalid_texts && ErasedInvalidRows(erasures).covers(std::nullopt);
       std::vector<std::string> raw(rows.rows);
       for (size_t row = 0; row < rows.rows && !drops_invalid_texts; ++row)
         raw[row] = rows.columns.back().string(row);
@@ -58,14 +60,13 @@ Task<> send_aside(const TableDef& table, feed::Request& request, const Batch& ba
     throw Error(sqlstate::kUnavailable, "records set aside in table {} are unacknowledged", table.name);
 }
 
-Batch without_erased(Batch rows, const TableDef& table, const lsm::ErasedKeys& erased,
-                     const LaterErasures& erasures) {
-  if (erasures.given.empty()) return rows;
-  if (table.rollup) {
-    rows.columns[window::SavedColumn::kHead] = window::heads_without_old_rows(
-        rows, erasures.old_columns, std::bind_front(&lsm::ErasedKeys::among, &erased));
-    return rows;
-  }
+Batch without_erased_windows(Batch rows, const ErasedWindows& erased, const LaterErasures& erasures) {
+  rows.columns[window::SavedColumn::kHead] = window::heads_without_old_rows(
+      rows, erasures.old_columns, std::bind_front(&ErasedWindows::among, &erased));
+  return rows;
+}
+
+Batch without_erased(Batch rows, const TableDef& table, const lsm::ErasedKeys& erased) {
   const Rows gone = erased.among(lsm::project(rows, table.hash_key), rows.columns[table.event_time]);
   if (gone.empty()) return rows;
   return rows.take(rows_where(rows.rows, [&](size_t row) { return !std::ranges::binary_search(gone, row); }));
@@ -88,9 +89,9 @@ class RowLoader final : public Loader {
 
   Task<uint64_t> load_aside(const TableDef& original, NewTable& table) override {
     feed::Request request = table.feeds.begin(table.def, kFeed, {.is_restored = true});
-    co_await each_batch(original, true, [&](const Batch& batch) {
-      return send_aside(original, request, batch, later_.erase_from(original.id));
-    });
+    const LaterErasures erasures = later_.erasures_in(original, 0);
+    co_await each_batch(original, true,
+                        [&](const Batch& batch) { return send_aside(original, request, batch, erasures); });
     co_await request.finish({feed::Progress::Kind::kUnchanged});
     co_return request.tally().set_aside();
   }
@@ -129,10 +130,16 @@ class RowLoader final : public Loader {
     co_await for_each_index(runtime_, saved.size(), kPartitionsAtOnce, [&](size_t partition) -> Task<> {
       const LaterErasures erasures = later_.erasures_in(table, partition);
       lsm::ErasedKeys erased(erasures.secret);
-      for (const Batch& receipts : erasures.given)
-        erased.add(receipts_to_apply({}, std::array{to_archived(receipts)}, erasures));
+      ErasedWindows windows(erasures);
+      for (const Batch& given : erasures.given) {
+        const Batch receipts = receipts_to_apply({}, std::array{to_archived(given)}, erasures);
+        table.rollup ? windows.add(receipts) : erased.add(receipts);
+      }
       const Visit send_rest = [&](const Batch& rows) -> Task<> {
-        co_await send(without_erased(rows, table, erased, erasures));
+        if (erasures.given.empty()) co_return co_await send(rows);
+        const Batch rest = table.rollup ? without_erased_windows(rows, windows, erasures)
+                                        : without_erased(rows, table, erased);
+        co_await send(rest);
       };
       co_await (aside ? read_aside(runtime_, table, partition, saved[partition].aside, send_rest)
                       : read_records(runtime_, table, partition, saved[partition].records, send_rest));

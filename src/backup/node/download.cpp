@@ -167,10 +167,12 @@ class Download {
     if (!erasures.drops_invalid_texts && !erasures.all_keys) co_return;
     partition::Store& store = *whole.of(*table);
     const lsm::Snapshot before = store.aside().snapshot();
-    const auto has_any = [before, table] {
+    const partition::JudgeKey is_erased =
+        std::bind_front(&ErasedInvalidRows::covers, ErasedInvalidRows(erasures));
+    const auto has_any = [before, table, is_erased] {
       bool is_found = false;
       partition::for_each_invalid(*table, before,
-                                  [&](const partition::InvalidRow& /*row*/) { is_found = true; });
+                                  [&](const partition::InvalidRow& row) { is_found |= is_erased(row.key); });
       return is_found;
     };
     if (!co_await offload(runtime_, Priority::kScan, has_any)) co_return;
@@ -178,9 +180,10 @@ class Download {
     while (!store.finish_sweep(whole.records().position())) co_await await_flushes(store);
     for (std::unique_ptr<lsm::Cursor>& owned :
          before.scan({.columns = lsm::consecutive(store.aside().shape().types.size())})) {
-      const auto next = [cursor = std::shared_ptr<lsm::Cursor>(std::move(owned))] {
-        return cursor->next().transform([](const Batch& rows) {
-          return rows.rows > 0 ? to_bytes(partition::without_invalid_texts(rows)) : Bytes();
+      const auto next = [cursor = std::shared_ptr<lsm::Cursor>(std::move(owned)), table, is_erased] {
+        return cursor->next().transform([&](const Batch& rows) {
+          return rows.rows > 0 ? to_bytes(partition::without_invalid_texts(*table, rows, is_erased))
+                               : Bytes();
         });
       };
       while (const std::optional<Bytes> rows = co_await offload(runtime_, Priority::kScan, next)) {
@@ -200,7 +203,7 @@ class Download {
 
   Task<> copy_records(lsm::Snapshot from, const RestorePartition& request, Batch receipts,
                       partition::Store& to) {
-    const auto erased = std::make_shared<lsm::ErasedKeys>(request.erasures.secret);
+    const auto erased = std::make_shared<ErasedWindows>(request.erasures);
     co_await offload(runtime_, Priority::kScan, [erased, receipts] { erased->add(receipts); });
     lsm::ScanSpec spec{.time = request.only.value(), .columns = std::vector<uint32_t>(table_->schema.size())};
     std::iota(spec.columns.begin(), spec.columns.end(), 0);

@@ -88,15 +88,15 @@ Column heads_without_values(const Batch& records, Timestamp erased_before) {
   return heads.view();
 }
 
-// A restore copies only the windows that it cannot compute. If a later erasure cuts one of those, either the
-// key had no row in it, or 0.5.0 blanked that row. After an earlier one, the row has only the share that must
-// stay.
-Timestamp end_of_blanked(const RuleTerms& erasure, bool is_in_backup, const LaterErasures& erasures) {
+// The ends of the windows in which a key's row may have shares from both sides of an erasure. A restore
+// copies only those that it cannot compute. After an erasure before the backup, the row has only the share
+// that stays.
+TimeRange cut_ends(const RuleTerms& erasure, bool is_in_backup, const LaterErasures& erasures) {
   const Timestamp before = erasure.times.end;
   const bool is_earlier =
       is_in_backup || (erasures.began_at < kEndOfTime && erasure.made_at < erasures.began_at);
-  if (is_earlier || !window::kUsableTime.contains(before)) return before + 1us;
-  return std::max(before + 1us, window::first_whole_end(window::Windows(erasures.window.value()), before));
+  if (is_earlier || !window::kUsableTime.contains(before)) return lsm::kNoTime;
+  return {before + 1us, window::first_whole_end(window::Windows(erasures.window.value()), before)};
 }
 
 }  // namespace
@@ -114,14 +114,20 @@ Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> l
   for (const Bytes& file : later) {
     const Batch receipts = redating.applied_to(from_archived<Batch>(file));
     for (size_t row = 0; row < receipts.rows; ++row) {
-      RuleTerms terms = RuleTerms::of(receipts, row);
+      const RuleTerms terms = RuleTerms::of(receipts, row);
       const bool is_known = known.has(receipts, row);
       if (is_for_windows ? terms.times.begin > kBeginningOfTime : is_known) continue;
+      const auto add = [&](TimeRange times) {
+        found[0].append(receipts.columns[0], row, row + 1);
+        RuleTerms{times, terms.made_at}.add_to(found, 1);
+      };
+      if (!is_for_windows) {
+        add(terms.times);
+        continue;
+      }
       // An erasure reaches the records first, so the backup may have its receipt and still have the windows.
-      if (is_for_windows) terms.times.end = end_of_blanked(terms, is_known, erasures);
-      terms.position = 0;
-      found[0].append(receipts.columns[0], row, row + 1);
-      terms.add_to(found, 1);
+      add({.end = terms.times.end + 1us});
+      if (const TimeRange cut = cut_ends(terms, is_known, erasures); !window::is_empty(cut)) add(cut);
     }
     known.add(receipts);
   }
@@ -207,7 +213,7 @@ partition::Entry entry_to_clear_aside(const partition::TableDef& table) {
               {.touched = {TimeRange()}, .rules = {shape, rule.view()}, .begins_sweep = true})};
 }
 
-Batch blanked(Batch records, const lsm::ErasedKeys& erased, const LaterErasures& erasures) {
+Batch blanked(Batch records, const ErasedWindows& erased, const LaterErasures& erasures) {
   if (erased.end() == kBeginningOfTime) return records;
   const Rows rows =
       erased.among(lsm::project(records, erasures.columns), records.columns[window::SavedColumn::kWindowEnd]);
@@ -216,7 +222,7 @@ Batch blanked(Batch records, const lsm::ErasedKeys& erased, const LaterErasures&
   records.columns[window::SavedColumn::kHead] = heads_without_values(records, erased.end());
   if (!erasures.old_columns.empty()) {
     records.columns[window::SavedColumn::kHead] = window::heads_without_old_rows(
-        records, erasures.old_columns, std::bind_front(&lsm::ErasedKeys::among, &erased));
+        records, erasures.old_columns, std::bind_front(&ErasedWindows::among, &erased));
   }
   return records;
 }

@@ -1,14 +1,13 @@
 // Applies to an image the erasures that came after it. Only their receipts are known, so every key is hashed.
 #pragma once
 
-#include "backup/node/protocol.h"
-#include "lsm/rows/receipts.h"
+#include "backup/node/doubtful_rows.h"
 #include "partition/replica/store.h"
 
 namespace millrace::backup {
 
 // Given the contents of the files that `erasures` names. For saved windows, their times are the windows'
-// ends. Otherwise each comes once.
+// ends, and one that has a beginning is of the windows that an erasure cuts. Otherwise each comes once.
 Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> later,
                         const LaterErasures& erasures);
 Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures);
@@ -33,6 +32,6 @@ ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& tab
 partition::Entry entry_to_clear_aside(const partition::TableDef& table);
 
 // Records of a roll-up's table, with those blank that `erased` covers.
-Batch blanked(Batch records, const lsm::ErasedKeys& erased, const LaterErasures& erasures);
+Batch blanked(Batch records, const ErasedWindows& erased, const LaterErasures& erasures);
 
 }  // namespace millrace::backup

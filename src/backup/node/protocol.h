@@ -3,6 +3,7 @@
 #pragma once
 
 #include "backup/archive/manifest.h"
+#include "partition/table/doubtful_rows.h"
 #include "window/definition/spec.h"
 
 namespace millrace::backup {
@@ -80,9 +81,11 @@ struct LaterErasures {
   std::optional<Batch> all_keys;
   Retired<std::map<partition::TableId, std::vector<std::string>>, 8> key_names;
   Since<8> since_8;
-  // A key has been erased since the backup, in any partition. Only its hash is known, so any invalid row may
-  // have it.
+  // A key has been erased since the backup, in any partition, and any partition may have its invalid rows.
   bool drops_invalid_texts = false;
+  Since<9> since_9;
+  std::optional<Bytes> erased_keys;  // Those keys, from ErasedKeyList::packed(). Earlier commands send none.
+  partition::DoubtfulRows doubtful = partition::DoubtfulRows::kAsk;
 };
 
 // Has a replica fetch an image and give it to its partition, if it can. The table must be one that is being

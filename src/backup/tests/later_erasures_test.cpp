@@ -10,6 +10,7 @@
 namespace millrace::backup {
 namespace {
 
+using partition::DoubtfulRows;
 using testing::ElementsAre;
 
 Batch meters(std::initializer_list<int64_t> numbers) {
@@ -26,9 +27,12 @@ Batch receipt_for(int64_t meter, Timestamp before, const lsm::ErasedKeys& hasher
 }
 
 // Of a key's windows that end at minutes 1, 2 and 3, those that a restore blanks.
-Rows blanked_windows(Timestamp before, bool backup_has_receipt, Timestamp backup_began_at = {}) {
-  const LaterErasures erasures{
-      .secret = 7, .window = window::WindowSpec{.size = 1min, .slide = 1min}, .began_at = backup_began_at};
+Rows blanked_windows(Timestamp before, bool backup_has_receipt, Timestamp backup_began_at = {},
+                     DoubtfulRows doubtful = DoubtfulRows::kAsk) {
+  const LaterErasures erasures{.secret = 7,
+                               .window = window::WindowSpec{.size = 1min, .slide = 1min},
+                               .began_at = backup_began_at,
+                               .doubtful = doubtful};
   BatchBuilder windows(std::array{Type{TypeId::kBigint}, Type{TypeId::kTimestamp}});
   for (const Duration end : {1min, 2min, 3min}) {
     windows[0].add(int64_t{4711});
@@ -36,8 +40,8 @@ Rows blanked_windows(Timestamp before, bool backup_has_receipt, Timestamp backup
   }
   const Batch keys = lsm::project(windows.view(), Rows{0});
 
-  lsm::ErasedKeys erased(erasures.secret);
-  const std::array files{to_stored(receipt_for(4711, before, erased))};
+  ErasedWindows erased(erasures);
+  const std::array files{to_stored(receipt_for(4711, before, lsm::ErasedKeys(erasures.secret)))};
   erased.add(receipts_to_apply(std::span(files).first(backup_has_receipt ? 1 : 0), files, erasures));
   return erased.among(keys, windows[1].view());
 }
@@ -47,14 +51,28 @@ TEST(LaterErasures, SpareAWindowThatAlsoCountsLaterRecords) {
   EXPECT_THAT(blanked_windows(Timestamp(2min), false, Timestamp(5min)), ElementsAre(0, 1));
 }
 
-TEST(LaterErasures, BlankACutWindowThatWasBackedUpBeforeThem) {
-  EXPECT_THAT(blanked_windows(Timestamp(90s), false), ElementsAre(0, 1));
+TEST(LaterErasures, LeaveACutWindowThatWasBackedUpBeforeThemToTheOperator) {
+  EXPECT_THROW(blanked_windows(Timestamp(90s), false), Error);
+  EXPECT_THAT(blanked_windows(Timestamp(90s), false, {}, DoubtfulRows::kErase), ElementsAre(0, 1));
+  EXPECT_THAT(blanked_windows(Timestamp(90s), false, {}, DoubtfulRows::kKeep), ElementsAre(0));
   EXPECT_THAT(blanked_windows(Timestamp(2min), false), ElementsAre(0, 1));
 }
 
 TEST(LaterErasures, FinishOneThatWasUnderWayDuringTheBackup) {
   EXPECT_THAT(blanked_windows(Timestamp(90s), true), ElementsAre(0));
   EXPECT_THAT(blanked_windows(Timestamp(2min), true), ElementsAre(0, 1));
+}
+
+TEST(LaterErasures, TakeOnlyTheInvalidRowsOfTheirKeys) {
+  ErasedKeyList list;
+  for (int64_t meter = 0; meter < 1000; meter += 2)
+    list.add(receipt_for(meter, Timestamp(), lsm::ErasedKeys(7)));
+  const ErasedInvalidRows erased({.secret = 7, .erased_keys = list.packed()});
+  for (int64_t meter = 0; meter < 1000; ++meter)
+    EXPECT_EQ(erased.covers(meters({meter})), meter % 2 == 0) << meter;
+  EXPECT_THROW(erased.covers(std::nullopt), Error);
+  // The command of an earlier release sends no keys.
+  EXPECT_THROW(ErasedInvalidRows({.secret = 7}).covers(meters({1})), Error);
 }
 
 // As 0.4.0 packed the rows of a view that shows one count, and not its key.
@@ -91,8 +109,8 @@ TEST(LaterErasures, ReachWindowsThatAreNotConvertedYet) {
   Batch records = saved.view();
   for (const Type type : layout.types()) records.columns.push_back(Column::all_null(type, records.rows));
 
-  lsm::ErasedKeys erased(7);
-  erased.add(receipt_for(2, Timestamp(4min), erased));
+  ErasedWindows erased({.secret = 7});
+  erased.add(receipt_for(2, Timestamp(4min), lsm::ErasedKeys(7)));
   const Batch left =
       blanked(records, erased, {.columns = key, .old_columns = window::old_columns_of(plan, key)});
 

@@ -358,13 +358,20 @@ struct AddShards {
   uint32_t count;
 };
 
-// Users that exist already stay as they are.
+// Users that exist already stay as they are, but for `regained`.
 struct AddUsers {
+  // What a user, if they are still the same, had on relations and schemas that have been restored.
+  struct Regained {
+    Author user;
+    std::map<uint32_t, uint8_t> rights;
+  };
+
   std::vector<User> users;
   Since<6> since_6;
   bool all_create_views = true;  // As in State. It can only take that away.
   Since<9> since_9;
   SystemSettings settings;  // Taken only by a cluster that has none.
+  std::vector<Regained> regained;
 };
 
 // By their versions. Those that are gone already are passed over.

@@ -38,6 +38,14 @@ void apply_change(State& state, AddUsers add) {
     user.tokens.clear();  // They may have been revoked since the backup.
     if (!state.users.contains(user.name)) put(state.users, std::move(user));
   }
+  for (const auto& [who, rights] : add.regained) {
+    const auto found = find(state.users, who.user);
+    if (!found || found->incarnation != who.incarnation) continue;
+    User user = *found;
+    user.drop_inherited();
+    for (const auto& [relation, some] : rights) user.rights[relation] |= some;
+    put(state.users, std::move(user));
+  }
   check_admin_remains(state);
 }
 

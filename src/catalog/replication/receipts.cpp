@@ -78,6 +78,8 @@ Task<> add_receipts(partition::Router& router, std::shared_ptr<const State> stat
 }
 
 Task<> confirm_receipts(Rpc& rpc, Service& catalog, partition::TableId table) {
+  constexpr int kSilencesMax = 4;  // A leader that has just been elected may have missed the question.
+  int silences = 0;
   Runtime& runtime = rpc.runtime();
   for (const Instant deadline = runtime.now() + kConfirmPatience; runtime.now() < deadline;
        co_await sleep(runtime, kRetryPause)) {
@@ -88,8 +90,12 @@ Task<> confirm_receipts(Rpc& rpc, Service& catalog, partition::TableId table) {
     }
     const Result<> synced =
         co_await catalog.sync();  // That finds a way to a leader which this node cannot reach.
-    // A leader of 0.5.1 cannot tell of the drops that have begun, but only of those that have ended.
-    if (synced && !has_layout_8()) co_return check_exists(find(catalog.state()->tables, table) != nullptr);
+    if (synced && !has_layout_8() && ++silences == kSilencesMax) {
+      throw Error(
+          sqlstate::kUnavailable,
+          "the catalog's leader runs 0.5.1, which cannot tell an erasure that its table is being dropped: "
+          "upgrade that node first");
+    }
   }
   throw Error(sqlstate::kUnavailable, "the catalog has no majority");
 }

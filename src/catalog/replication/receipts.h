@@ -40,7 +40,8 @@ std::vector<partition::TablePtr> dropped_with_receipts(const State& state, const
 Task<> add_receipts(partition::Router& router, std::shared_ptr<const State> state, Change& change);
 
 // Returns once any drop of the table is sure to keep the receipts that its partitions have now. Throws
-// kUndefinedTable if it has been dropped already, and kUnavailable if the catalog has no majority.
+// kUndefinedTable if it has been dropped already, and kUnavailable if the catalog has no majority, or a
+// leader of 0.5.1.
 Task<> confirm_receipts(Rpc& rpc, Service& catalog, partition::TableId table);
 
 }  // namespace millrace::catalog

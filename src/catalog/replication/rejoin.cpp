@@ -79,4 +79,10 @@ void finish_setting_aside(Disk& disk) {
   spdlog::warn("this node's data has been set aside in {} of its directory, and it starts empty", folder);
 }
 
+std::vector<std::string> folders_set_aside(Disk& disk) {
+  std::vector<std::string> names = disk.list("");
+  std::erase_if(names, [](const std::string& name) { return !name.starts_with(kPrefix); });
+  return names;
+}
+
 }  // namespace millrace::catalog

@@ -13,4 +13,7 @@ Task<> set_aside_to_rejoin(Runtime& runtime, std::vector<Address> join);
 // Finishes such a move, if it was interrupted.
 void finish_setting_aside(Disk& disk);
 
+// The names of those folders. It is for a worker.
+std::vector<std::string> folders_set_aside(Disk& disk);
+
 }  // namespace millrace::catalog

@@ -77,7 +77,7 @@ void add_messages(Description& description) {
                            partition::FindRecords, partition::ErasureCommand, partition::WriteRows,
                            partition::CheckLeading, partition::RestatePeriod, partition::AwaitLevel>();
   description.add_messages<publication::ListSenders, publication::FindPeriods, publication::WritePeriod,
-                           erasure::FlushLakes>();
+                           erasure::FlushLakes, erasure::ListSetAside>();
   description.add_messages<query::ListSessions, query::InterruptSessions, query::CancelByKey,
                            query::RunFragment, query::HelpScan, query::TakePortion, query::ReturnPage,
                            query::FragmentStarted, query::DeliverPage, query::HoldShards, query::FetchShard,

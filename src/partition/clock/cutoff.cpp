@@ -97,7 +97,8 @@ Limit Cutoff::cutoff_limit(const HoldTable& holds) const {
 }
 
 // The partitions of 0.5.1 delete whatever the cutoff passes. So for as long as one may run, the cutoff itself
-// waits for every change that is not sent, until that hold expires.
+// waits for every change that is not sent. A publication's hold does not expire meanwhile, since nothing
+// would tell it of a change that it has missed.
 Limit Cutoff::limit_until_finalized(const HoldTable& holds) const {
   Limit limit;
   if (has_layout_8()) return limit;
@@ -106,7 +107,8 @@ Limit Cutoff::limit_until_finalized(const HoldTable& holds) const {
     if (hold.changes != Hold::Changes::kSent) continue;
     const Timestamp from =
         hold.publication != 0 && is_changing() ? hold.begins_at : hold.unfollowed_from(marks.restatements);
-    limit.lower(std::max(from, marks.expiring_before - hold.expiry.value()), hold);
+    limit.lower(hold.publication != 0 ? from : std::max(from, marks.expiring_before - hold.expiry.value()),
+                hold);
   }
   return limit;
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/finalized.h"
+
 namespace millrace::partition {
 namespace {
 
@@ -180,6 +182,11 @@ class Lister {
       holds_.push_back({.name = named(name), .changing_from = kBeginningOfTime});
     };
     if (!erasures.calls.empty()) add_all("an erasure");
+    // In layout 7 nothing tells this clock of an erasure that a publication has yet to send.
+    // A new leader may take reports before it has an outlook.
+    const bool may_save_windows = outlook_.saves_windows || outlook_.catalog_version == 0;
+    if (!has_layout_8() && may_save_windows && !record_.publications.by_id.empty())
+      add_all("a publication, until the upgrade is finalized");
     for (const auto& [id, follower] : erasures.followers) {
       if (!erasures.is_behind(follower)) continue;
       if (id == ErasureMarks::kRollups) {

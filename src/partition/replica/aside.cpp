@@ -121,6 +121,11 @@ std::vector<Int128> digests_in(const Batch& stored, const std::optional<format::
   return digests;
 }
 
+// `keys` have the columns of the hash key.
+std::optional<Batch> key_at(const Batch& keys, size_t row) {
+  return keys.columns.front().is_null(row) ? std::nullopt : std::optional(keys.slice(row, row + 1));
+}
+
 bool is_left_out(std::string_view text, std::string_view cause) {
   return text.empty() && cause == kTextLeftOut;
 }
@@ -280,18 +285,19 @@ void for_each_invalid(const TableDef& table, const lsm::Snapshot& aside,
       for (size_t row = 0; row < stored->rows; ++row) {
         if (texts.is_null(row)) continue;
         visit({time_at(*stored, kAt, row), texts.string(row), causes.is_null(row) ? "" : causes.string(row),
-               keys.columns.front().is_null(row) ? std::nullopt : std::optional(keys.slice(row, row + 1))});
+               key_at(keys, row)});
       }
     }
   }
 }
 
-Batch without_invalid_texts(const Batch& stored) {
+Batch without_invalid_texts(const TableDef& table, const Batch& stored, const JudgeKey& is_erased) {
+  const Batch keys = lsm::project(records_in(stored), table.hash_key);
   const Column texts = raw_texts_and_causes_in(stored).first;
   const std::string left_out = std::string(1, '\0').append(kTextLeftOut);
   BatchBuilder rows(types_of(stored));
   for (size_t row = 0; row < stored.rows; ++row) {
-    if (texts.is_null(row)) {
+    if (texts.is_null(row) || !is_erased(key_at(keys, row))) {
       rows.append(stored, row, row + 1);
       continue;
     }

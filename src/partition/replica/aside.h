@@ -84,9 +84,11 @@ void for_each_invalid(const TableDef& table, const lsm::Snapshot& aside,
 inline constexpr std::string_view kTextLeftOut =
     "a restore has left out its text, since keys were erased after the backup";
 
-// Rows of that tree, with all its columns. The invalid ones keep only their feed and the time of their
-// arrival.
-Batch without_invalid_texts(const Batch& stored);
+// Given an InvalidRow::key.
+using JudgeKey = std::function<bool(const std::optional<Batch>&)>;
+// Rows of that tree, with all its columns. The invalid ones that are erased keep only their feed and the time
+// of their arrival.
+Batch without_invalid_texts(const TableDef& table, const Batch& stored, const JudgeKey& is_erased);
 
 // Some of a period's late records, in order of arrival. One that was sent twice is there twice.
 struct LateRecords {

@@ -394,10 +394,12 @@ Task<> Eraser::carry_out(ErasureCommand::EraseInvalid invalid, Answer& answer) {
   const TablePtr table = context_.table;
   const Timestamp made_at = invalid.of.made_at;
   for (uint64_t rows = kInvalidRowsMax; rows == kInvalidRowsMax; answer.rows += rows) {
-    TextRules found = co_await offload(context_.runtime, Priority::kScan,
-                                       [table, invalid, aside = store_.aside().snapshot()] {
-                                         return rules_for_texts(*table, aside, invalid);
-                                       });
+    TextRules found = co_await offload(
+        context_.runtime, Priority::kScan,
+        [table, invalid, aside = store_.aside().snapshot(), shown_from = store_.header().aside_cutoff()] {
+          return rules_for_texts(*table, aside, shown_from, invalid);
+        });
+    answer.doubtful_rows = found.doubtful_rows;
     answer.causes_of_parts.merge(found.causes_of_parts);
     const Batch texts = std::move(found.rules);
     if (texts.rows == 0) break;

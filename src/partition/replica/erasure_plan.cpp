@@ -68,11 +68,6 @@ class RemovedRows {
   bool is_full_ = false;
 };
 
-// Whether an invalid row is of a Kafka message, and does not say that it is one of several.
-bool may_be_unmarked_part(std::string_view cause) {
-  return cause.starts_with("offset ") && !format::names_a_part(cause);
-}
-
 Batch rule_rows(const Batch& keys, lsm::RuleTerms terms) {
   BatchBuilder rules(lsm::RuleTerms::after(types_of(keys)));
   for (size_t row = 0; row < keys.rows; ++row) terms.add_with_key(rules, keys, row);
@@ -241,31 +236,48 @@ lsm::Erasure in_aside(const TableDef& table, const lsm::Erasure& of_records, Tim
       0, {{.end = set_aside_before}}, {in_aside(table, rules.shape()), rows.view()}, of_records.begins_sweep};
 }
 
-TextRules rules_for_texts(const TableDef& table, const lsm::Snapshot& aside,
+TextRules rules_for_texts(const TableDef& table, const lsm::Snapshot& aside, Timestamp shown_from,
                           const ErasureCommand::EraseInvalid& command) {
   const Batch& keys = command.of.keys;
-  std::set<std::string> spared;
   const lsm::ErasedKeys hasher(table.erasure_secret);
   std::optional<Mentions> mentions;
+  const auto mention_in = [&](const InvalidRow& row) -> std::optional<Mention> {
+    if (!mentions) mentions.emplace(table, keys);
+    if (row.key)
+      return mentions->place_of(*row.key).transform([](uint32_t key) { return Mention{key, false}; });
+    const bool is_last_part =
+        !format::may_be_cut(row.raw) && command.causes_of_parts.contains(std::string(row.cause));
+    return is_last_part ? Mention{.is_doubtful = false} : mentions->key_in(row.raw, row.cause);
+  };
+
+  TextRules found;
+  std::set<int64_t> kept;  // A rule takes every row with its text.
+  if (command.doubtful != DoubtfulRows::kErase) {
+    for_each_invalid(table, aside, [&](const InvalidRow& row) {
+      if (row.key || row.aside_at < shown_from) return;
+      if (const std::optional<Mention> mention = mention_in(row); mention && mention->is_doubtful)
+        kept.insert(hasher.text_digest(row.raw));
+    });
+    found.doubtful_rows = kept.size();
+    if (command.doubtful == DoubtfulRows::kAsk) return found;
+  }
+
   std::set<int64_t> digests;
   BatchBuilder rules(lsm::RuleTerms::after(types_of(keys)));
   for_each_invalid(table, aside, [&](const InvalidRow& row) {
     if (rules.size() == kInvalidRowsMax) return;
-    if (!mentions) mentions.emplace(table, keys);
-    std::optional<uint32_t> key =
-        row.key ? mentions->place_of(*row.key) : mentions->key_in(row.raw, row.cause);
-    const bool may_be_part = !row.key && may_be_unmarked_part(row.cause);
-    if (may_be_part && !format::may_be_cut(row.raw)) {
-      if (command.causes_of_parts.contains(std::string(row.cause))) key = key.value_or(0);
-    } else if (may_be_part && key && command.spares_parts) {
-      spared.emplace(row.cause);
-      return;
+    const std::optional<Mention> mention = mention_in(row);
+    if (!mention) return;
+    const int64_t digest = hasher.text_digest(row.raw);
+    if (mention->is_doubtful && kept.contains(digest)) return;
+    if (command.spares_parts && !row.key && may_be_unmarked_part(row.cause) && format::may_be_cut(row.raw)) {
+      found.causes_of_parts.emplace(row.cause);
+    } else if (digests.insert(digest).second) {
+      lsm::RuleTerms::for_text(digest).add_with_key(rules, keys, mention->key);
     }
-    if (!key) return;
-    if (const int64_t digest = hasher.text_digest(row.raw); digests.insert(digest).second)
-      lsm::RuleTerms::for_text(digest).add_with_key(rules, keys, *key);
   });
-  return {rules.view(), std::move(spared)};
+  found.rules = rules.view();
+  return found;
 }
 
 lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& text_rules) {

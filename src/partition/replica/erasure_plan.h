@@ -48,9 +48,12 @@ inline constexpr size_t kInvalidRowsMax = 32 << 10;
 // have one of the keys, or have none and mention one. It reads them all, as does plan_for_invalid().
 struct TextRules {
   Batch rules;
-  std::set<std::string> causes_of_parts;  // As in ErasureCommand::Answer.
+  // These are as in ErasureCommand::Answer.
+  std::set<std::string> causes_of_parts;
+  uint64_t doubtful_rows = 0;
 };
-TextRules rules_for_texts(const TableDef& table, const lsm::Snapshot& aside,
+// A row from before `shown_from` has expired, so nothing is lost with it, whoever's it is.
+TextRules rules_for_texts(const TableDef& table, const lsm::Snapshot& aside, Timestamp shown_from,
                           const ErasureCommand::EraseInvalid& command);
 // For the tree of the rows that are set aside: covers up to so many invalid rows with those texts.
 lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& text_rules);

@@ -129,6 +129,10 @@ std::string_view quoted_in(std::string_view cause) {
 
 }  // namespace
 
+bool may_be_unmarked_part(std::string_view cause) {
+  return cause.starts_with("offset ") && !format::names_a_part(cause);
+}
+
 void Mentions::Patterns::add(std::string_view pattern, uint32_t key) {
   if (pattern.empty()) return;
   keys_[hash_of(pattern)].push_back(key);
@@ -144,6 +148,11 @@ void Mentions::Patterns::find(std::string_view text, std::set<uint32_t>& keys) c
     }
   }
   for (const Rows* some : found) keys.insert(some->begin(), some->end());
+}
+
+bool Mentions::Patterns::spells(std::string_view text, uint32_t key) const {
+  const auto match = keys_.find(hash_of(text));
+  return match != keys_.end() && std::ranges::count(match->second, key) > 0;
 }
 
 Mentions::Mentions(const TableDef& table, const Batch& keys)
@@ -178,9 +187,9 @@ std::optional<uint32_t> Mentions::place_of(const Batch& key) const {
   return *found;
 }
 
-std::optional<uint32_t> Mentions::key_in(std::string_view raw, std::string_view cause) const {
+std::optional<Mention> Mentions::key_in(std::string_view raw, std::string_view cause) const {
   // The parts of one message lie in different partitions, and must all share one fate.
-  if (format::names_a_part(cause) && keys_.rows > 0) return 0;
+  if (format::names_a_part(cause) && keys_.rows > 0) return Mention();
   const bool is_cut = format::may_be_cut(raw);
   const std::optional<std::string> json = is_cut ? start_as_json(raw) : as_json(raw);
   const std::string words = words_of(json ? *json : raw);
@@ -188,12 +197,13 @@ std::optional<uint32_t> Mentions::key_in(std::string_view raw, std::string_view 
   const std::string bytes = bytes_of(raw, cause);
 
   std::optional<std::set<uint32_t>> mentioned;
+  std::vector<std::string> own_values;  // Of the columns that have one.
   for (const KeyColumn& column : columns_) {
     std::set<uint32_t> keys;
     const bool is_in_doubt = json && names_twice(raw, column.name);
     const std::optional<std::string_view> own = json ? member_of(*json, column.name) : std::nullopt;
     if (own && !is_in_doubt) {
-      column.words.find(words_of(*own), keys);
+      column.words.find(own_values.emplace_back(words_of(*own)), keys);
     } else if (is_cut) {
       keys.insert(order_.begin(), order_.end());
     } else {
@@ -206,7 +216,15 @@ std::optional<uint32_t> Mentions::key_in(std::string_view raw, std::string_view 
     if (keys.empty()) return std::nullopt;
     mentioned = std::move(keys);
   }
-  return mentioned.transform([](const std::set<uint32_t>& keys) { return *keys.begin(); });
+  if (!mentioned) return std::nullopt;
+  const auto is_given = [&](uint32_t key) {
+    const auto spells = [key](const KeyColumn& column, const std::string& value) {
+      return column.words.spells(value, key);
+    };
+    return std::ranges::equal(columns_, own_values, spells);
+  };
+  const auto given = std::ranges::find_if(*mentioned, is_given);
+  return given != mentioned->end() ? Mention{*given, false} : Mention{*mentioned->begin()};
 }
 
 }  // namespace millrace::partition

@@ -11,6 +11,16 @@
 
 namespace millrace::partition {
 
+// Whether an invalid row is of a Kafka message, and does not say that it is one of several.
+bool may_be_unmarked_part(std::string_view cause);
+
+struct Mention {
+  uint32_t key = 0;  // Where it is among the keys.
+  // The row may as well be another key's. Only a JSON object that gives each column its value leaves no
+  // doubt.
+  bool is_doubtful = true;
+};
+
 class Mentions {
  public:
   // `keys` have the columns of the table's hash key, and no NULL.
@@ -18,8 +28,8 @@ class Mentions {
 
   // Where the one row of `key` is among the keys.
   std::optional<uint32_t> place_of(const Batch& key) const;
-  // Where one of the keys is that an invalid row mentions. Both texts are as <table>_aside shows them.
-  std::optional<uint32_t> key_in(std::string_view raw, std::string_view cause) const;
+  // One of the keys that an invalid row mentions. Both texts are as <table>_aside shows them.
+  std::optional<Mention> key_in(std::string_view raw, std::string_view cause) const;
 
  private:
   // Spellings of one column's values.
@@ -28,6 +38,8 @@ class Mentions {
     void add(std::string_view pattern, uint32_t key);
     // Adds the keys whose patterns `text` has.
     void find(std::string_view text, std::set<uint32_t>& keys) const;
+    // Whether all of `text` is a pattern of that key.
+    bool spells(std::string_view text, uint32_t key) const;
 
    private:
     boost::unordered_flat_map<uint64_t, Rows> keys_;  // By the pattern's hash.

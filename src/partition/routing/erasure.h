@@ -3,6 +3,7 @@
 
 #include "partition/routing/agents.h"
 #include "partition/routing/snapshot.h"
+#include "partition/table/doubtful_rows.h"
 
 namespace millrace::partition {
 
@@ -62,6 +63,8 @@ struct ErasureCommand {
     Since<9> since_9;
     bool spares_parts = false;              // Answer::causes_of_parts then has their causes.
     std::set<std::string> causes_of_parts;  // The shorter rows with these causes go too.
+    DoubtfulRows doubtful =
+        DoubtfulRows::kErase;  // With kAsk it erases nothing at all, and only counts those.
   };
 
   // Since layout 8. The erasures that claim to be from well after `now` were really made at `made_at`.
@@ -82,6 +85,7 @@ struct ErasureCommand {
     Timestamp found_before = kBeginningOfTime;  // Just past the latest row that Find has found.
     Since<9> since_9;
     std::set<std::string> causes_of_parts;
+    uint64_t doubtful_rows = 0;  // That EraseInvalid has left.
   };
 
   static constexpr std::string_view kName = "partition.erasure";

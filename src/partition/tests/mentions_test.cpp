@@ -39,6 +39,15 @@ TEST(Mentions, ANumberIsAFieldOfItsOwn) {
     EXPECT_FALSE(seven.key_in(raw, "offset 7: line 7")) << raw;
 }
 
+TEST(Mentions, OnlyAnObjectThatGivesTheWholeKeyLeavesNoDoubt) {
+  const Mentions site = of_key({{TypeId::kText, "north"}, {TypeId::kInteger, "3"}});
+  for (const char* raw : {R"({"a": "north", "b": 3})", R"({"b": "03", "c": 1, "a": "north"})"})
+    EXPECT_FALSE(site.key_in(raw, "").value().is_doubtful) << raw;
+  for (const char* raw : {"north,3", R"({"a": "north east", "b": 3})", R"({"a": "north", "c": 3})",
+                          R"({"a": "north", "b": 4, "b": 3})", R"({"a": "north", "b": 3,)"})
+    EXPECT_TRUE(site.key_in(raw, "").value().is_doubtful) << raw;
+}
+
 TEST(Mentions, QuotesAndEscapesHideNoText) {
   const Mentions name = of_key({{TypeId::kText, "Müller \"A-1\""}});
   EXPECT_TRUE(name.key_in(R"(1,"Müller ""A-1""")", ""));

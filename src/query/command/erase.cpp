@@ -10,12 +10,14 @@
 #include "expr/json.h"
 #include "format/parse.h"
 #include "format/print.h"
+#include "query/command/doubtful_rows.h"
 #include "query/command/writer.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {
 
+using partition::DoubtfulRows;
 using partition::TableDef;
 
 erasure::Context context_of(const Engine& engine) {
@@ -78,6 +80,13 @@ Batch parse_keys(const TableDef& table, std::string_view json) {
   return keys.view();
 }
 
+DoubtfulRows parse_choice(const std::optional<Expr>& given) {
+  if (!given) return DoubtfulRows::kAsk;
+  if (given->value == "erase") return DoubtfulRows::kErase;
+  if (given->value == "keep") return DoubtfulRows::kKeep;
+  throw Error(sqlstate::kInvalidParameter, "doubtful_rows is 'erase' or 'keep'");
+}
+
 Task<ExecutionPtr> run_vacuum(SessionState& session, std::set<partition::TableId> tables) {
   constexpr std::string_view kActiveTransaction = "25001";
   if (session.block) throw Error(kActiveTransaction, "VACUUM cannot run inside a transaction block");
@@ -89,11 +98,12 @@ Task<ExecutionPtr> run_vacuum(SessionState& session, std::set<partition::TableId
 
 }  // namespace
 
-std::array<const Node*, 3> arguments_of_erase(Nodes given) {
-  constexpr std::array<std::string_view, 3> kNames{"table", "keys", "before"};
-  const Error wrong(code::kUndefinedFunction,
-                    "the arguments of erase are (table, keys), and perhaps before => time");
-  std::array<const Node*, 3> nodes{};
+std::array<const Node*, 4> arguments_of_erase(Nodes given) {
+  constexpr std::array<std::string_view, 4> kNames{"table", "keys", "before", "doubtful_rows"};
+  const Error wrong(
+      code::kUndefinedFunction,
+      "the arguments of erase are (table, keys), and perhaps before => time and doubtful_rows => choice");
+  std::array<const Node*, 4> nodes{};
   for (size_t next = 0; const Node* node : given) {
     size_t place = next++;
     if (is(node, PG_QUERY__NODE__NODE_NAMED_ARG_EXPR)) {
@@ -107,7 +117,7 @@ std::array<const Node*, 3> arguments_of_erase(Nodes given) {
 }
 
 Task<ExecutionPtr> call_erase(SessionState& session, partition::TablePtr table, Expr keys,
-                              std::optional<Expr> before) {
+                              std::optional<Expr> before, std::optional<Expr> doubtful_rows) {
   if (!table || keys.is_null() || (before && before->is_null()))
     throw Error(code::kNullNotAllowed, "the arguments of erase must not be null");
   if (table->colocate_with != 0) {
@@ -115,21 +125,23 @@ Task<ExecutionPtr> call_erase(SessionState& session, partition::TablePtr table, 
                 table->name);
   }
   if (table->valid_from) refuse_before_layout_8("erase on a small dimension");
+  const DoubtfulRows doubtful = parse_choice(doubtful_rows);
   Batch parsed =
       co_await offload(session.engine.runtime(), Priority::kScan,
                        [table, json = std::move(keys.value.value())] { return parse_keys(*table, json); });
   table = co_await ready_for_records(session, table);
+  if (!is_finalized() && parsed.rows > 0) co_await check_invalid_rows(session, table, parsed, doubtful);
   bool is_refused = false;
   const auto noting = on_release([&] {
     if (!is_refused) session.note_write();
   });
   try {
-    const std::vector<std::string> warnings =
-        co_await erasure::erase(context_of(session.engine), table, std::move(parsed),
-                                before ? std::optional(timestamp(before->as<int64_t>())) : std::nullopt);
+    const std::vector<std::string> warnings = co_await erasure::erase(
+        context_of(session.engine), table, std::move(parsed),
+        before ? std::optional(timestamp(before->as<int64_t>())) : std::nullopt, doubtful);
     for (const std::string& warning : warnings) session.warn(Error(code::kWarning, "{}", warning));
   } catch (const Error& error) {
-    is_refused = error.is(sqlstate::kInvalidParameter);
+    is_refused = error.is(sqlstate::kInvalidParameter) || error.is(sqlstate::kUnsupported);
     if (error.is(sqlstate::kUnavailable)) throw Error(error.code(), "{}; call erase again", error.message());
     throw;
   }

@@ -1,4 +1,5 @@
 // INSERT, TRUNCATE and CALL.
+#include "base/finalized.h"
 #include "column/builder.h"
 #include "expr/evaluator.h"
 #include "lsm/background/scheduler.h"
@@ -221,6 +222,8 @@ const Procedure& find_procedure(std::string_view name) {
        Right::kAdmin,
        {expr::kTimestamp, expr::kTimestamp},
        [](Router& router, TableId table, Args args) {
+         // Without a stamp in the log, a next leader would also save what is set aside after the call.
+         refuse_before_layout_8("CALL restate");
          return partition::restate(router, table, {time_of(args[0]), time_of(args[1])});
        }},
   };
@@ -304,13 +307,16 @@ Command erase_command(Binder& binder, Nodes given) {
   const auto value_of = [&](const Node* node, Type type) {
     return binder.constant(*node, type, "CALL").value_or(expr::null());
   };
-  const auto [name, keys, before] = arguments_of_erase(given);
+  const auto value_if_given = [&](const Node* node, Type type) {
+    return node != nullptr ? std::optional(value_of(node, type)) : std::nullopt;
+  };
+  const auto [name, keys, before, doubtful_rows] = arguments_of_erase(given);
   binder.needs_confirmed_catalog = true;  // Or it could miss a roll-up.
   const partition::TablePtr table = bind_called_table(binder, value_of(name, expr::kText), Right::kAdmin);
   return {
-      .run = [table, keys = value_of(keys, expr::kJsonb),
-              before = before != nullptr ? std::optional(value_of(before, expr::kTimestamp)) : std::nullopt](
-                 SessionState& session) { return call_erase(session, table, keys, before); },
+      .run = [table, keys = value_of(keys, expr::kJsonb), before = value_if_given(before, expr::kTimestamp),
+              doubtful = value_if_given(doubtful_rows, expr::kText)](
+                 SessionState& session) { return call_erase(session, table, keys, before, doubtful); },
       .takes_table_zone = true};
 }
 

@@ -22,8 +22,7 @@ bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef&
 }
 
 partition::TablePtr erasable_windows_shown_by(const catalog::State& state, const catalog::ViewDef& view) {
-  // A sender of 0.5.1 would never release them.
-  if (state.layout < 8 || !shows_erasable_windows(state, view)) return nullptr;
+  if (!shows_erasable_windows(state, view)) return nullptr;
   const partition::TablePtr own = catalog::saved_windows_of(state, view.id);
   return own ? own : catalog::saved_windows_of(state, catalog::rollup_under(state, view)->id);
 }
