@@ -1,5 +1,6 @@
 """Only `millrace upgrade --finalize` raises a cluster's layout, and each layout keeps its features."""
 
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -55,7 +56,7 @@ def test_a_cluster_of_the_preview_keeps_its_features_and_gains_the_rest_when_fin
     node.sql(TABLE)
     restart_as(cluster, PROGRAM)
     kept = ["CREATE SCHEMA grid", "COMMENT ON TABLE t IS 'meters'", "SELECT to_jsonb(1)",
-            "SELECT time_bucket('1 hour', ts) FROM t", "CALL confirm_time(now())"]
+            "SELECT time_bucket('1 hour', ts) FROM t", f"CALL confirm_time(to_timestamp({time.time()}))"]
     new = ["CREATE TEMP TABLE own (n int)", "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
            "CREATE TABLE tariffs (starts time)", "CREATE MATERIALIZED VIEW some_rows AS SELECT * FROM t"]
     with node.connect() as session:
