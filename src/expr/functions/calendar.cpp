@@ -68,6 +68,12 @@ int64_t Zone::offset_micros(Timestamp time) const {
   return offset_at(rules_, floor_divide(micros(time), kMicrosPerSecond));
 }
 
+bool Zone::may_have_changed(Timestamp time) const {
+  const int64_t day = floor_divide(micros(time), kMicrosPerDay);
+  if (day != quiet_day_ && steady_offset(micros(time))) quiet_day_ = day;
+  return day != quiet_day_;
+}
+
 bool Zone::is_steady(Timestamp first, Timestamp last) const {
   // No zone changes its offset and changes it back within three days, as steady_offset() also assumes.
   constexpr int64_t kStrideSeconds = 3 * 86400;

@@ -58,6 +58,8 @@ class Zone {
   int64_t offset_micros(Timestamp time) const;
   // True only if the offset is the same from `first` to `last`. Safe on any thread.
   bool is_steady(Timestamp first, Timestamp last) const;
+  // False only if the offset has been the same for a day.
+  bool may_have_changed(Timestamp time) const;
   LocalTimestamp local(Timestamp time) const {
     return LocalTimestamp(Duration(micros(time) + offset_micros(time)));
   }
@@ -74,6 +76,7 @@ class Zone {
   bool is_fixed_;  // Its offset never changes.
   mutable int64_t known_day_ = INT64_MIN;
   mutable std::optional<int64_t> known_offset_;
+  mutable int64_t quiet_day_ = INT64_MIN;  // The last for which may_have_changed() was false.
 };
 
 // As a function's last parameter, the session's zone.

@@ -8,13 +8,8 @@
 namespace millrace::window {
 namespace {
 
-constexpr absl::CivilMonth kEpochMonth(1970, 1);
 // No zone has changed its offset and changed it back within this.
 constexpr Duration kLeapMax = std::chrono::days(3);
-
-absl::Time to_absl(Timestamp time) { return absl::FromUnixMicros(micros(time)); }
-
-int64_t floor_mod(int64_t number, int64_t divisor) { return (number % divisor + divisor) % divisor; }
 
 void check(const WindowSpec& spec) {
   if (spec.size <= 0us || spec.slide <= 0us) {
@@ -49,7 +44,9 @@ Duration WindowSpec::grain() const {
 
 Windows::Windows(WindowSpec spec) : spec_(std::move(spec)) {
   check(spec_);
-  if (!spec_.zone.empty()) zone_ = format::find_zone(spec_.zone);
+  starts_ = {spec_.slide, spec_.offset, spec_.first_month ? spec_.slide / std::chrono::months(1) : 0,
+             spec_.first_month.value_or(0)};
+  if (!spec_.zone.empty()) starts_.zone = format::find_zone(spec_.zone);
 }
 
 TimeRange Windows::last_starting_by(Timestamp time) const {
@@ -88,7 +85,7 @@ TimeRange Windows::ending_at(Timestamp edge) const {
 Timestamp Windows::edge_away(Timestamp edge, int64_t edges) const {
   const int64_t direction = edges < 0 ? -1 : 1;
   const auto can_leap_to = [&](Timestamp target) {
-    return offset_at(target) == offset_at(edge) && is_local_edge(target - spec_.lag());
+    return starts_.offset_at(target) == starts_.offset_at(edge) && starts_.is_edge(target - spec_.lag());
   };
   for (int64_t left = std::abs(edges); left > 0;) {
     int64_t leap = std::min(left, kLeapMax / spec_.slide);
@@ -99,71 +96,6 @@ Timestamp Windows::edge_away(Timestamp edge, int64_t edges) const {
     left -= std::max<int64_t>(leap, 1);
   }
   return edge;
-}
-
-// From one start to the next, on a clock that is never changed.
-TimeRange Windows::slide_around(Timestamp local) const {
-  if (!spec_.first_month) {
-    const Timestamp start = floor_to(local - spec_.offset, spec_.slide) + spec_.offset;
-    return {start, start + spec_.slide};
-  }
-  const int64_t months = spec_.slide / std::chrono::months(1);
-  absl::CivilMonth first = absl::ToCivilMonth(to_absl(local - spec_.offset), absl::UTCTimeZone());
-  first -= floor_mod(first - kEpochMonth - *spec_.first_month, months);
-  const auto start_of = [&](absl::CivilMonth month) {
-    return timestamp(absl::ToUnixMicros(absl::FromCivil(month, absl::UTCTimeZone()))) + spec_.offset;
-  };
-  return {start_of(first), start_of(first + months)};
-}
-
-Timestamp Windows::shown_start_by(Timestamp time) const {
-  if (spec_.zone.empty()) return slide_around(time).begin;
-  while (true) {
-    const Duration offset = offset_at(time);
-    Timestamp edge = slide_around(time + offset).begin - offset;
-    if (offset_at(edge) != offset) edge = offset_change(edge, time);
-    if (is_local_edge(edge)) return edge;
-    time = edge - 1us;
-  }
-}
-
-Timestamp Windows::shown_start_after(Timestamp time) const {
-  if (spec_.zone.empty()) return slide_around(time).end;
-  while (true) {
-    const Duration offset = offset_at(time);
-    Timestamp edge = slide_around(time + offset).end - offset;
-    if (offset_at(edge) != offset) edge = offset_change(time, edge);
-    if (is_local_edge(edge)) return edge;
-    time = edge;
-  }
-}
-
-// Local time reaches a start here, or jumps over one. An hour that the clocks repeat is a window of its own,
-// as with date_trunc, but a time that comes again does not start another day.
-bool Windows::is_local_edge(Timestamp time) const {
-  const Timestamp local = time + offset_at(time);
-  const Timestamp start = slide_around(local).begin;
-  if (start == local && spec_.slide <= 1h) return true;
-  return start > time - 1us + offset_at(time - 1us) && !(spec_.slide >= 24h && is_repeated(time));
-}
-
-bool Windows::is_repeated(Timestamp time) const {
-  const absl::TimeZone::TimeInfo times = zone_.At(zone_.At(to_absl(time)).cs);
-  return times.kind == absl::TimeZone::TimeInfo::REPEATED && to_absl(time) >= times.trans;
-}
-
-Duration Windows::offset_at(Timestamp time) const {
-  return std::chrono::seconds(zone_.At(to_absl(time)).offset);
-}
-
-// A time in (before, after] at which the zone's offset changes. It differs at those two.
-Timestamp Windows::offset_change(Timestamp before, Timestamp after) const {
-  const Duration old_offset = offset_at(before);
-  while (after - before > 1us) {
-    const Timestamp middle = before + (after - before) / 2;
-    (offset_at(middle) == old_offset ? before : after) = middle;
-  }
-  return after;
 }
 
 }  // namespace millrace::window

@@ -1,13 +1,12 @@
 // Which windows HOP and TUMBLE make, for standing and ad-hoc queries alike.
 #pragma once
 
-#include <absl/time/time.h>
-
 #include <algorithm>
 #include <string>
 
 #include "base/codec.h"
 #include "base/time.h"
+#include "expr/edges.h"
 
 namespace millrace::window {
 
@@ -88,18 +87,13 @@ class Windows {
  private:
   TimeRange ending_at(Timestamp edge) const;
   Timestamp edge_away(Timestamp edge, int64_t edges) const;
-  TimeRange slide_around(Timestamp local) const;
-  Timestamp start_by(Timestamp time) const { return shown_start_by(time - spec_.lag()) + spec_.lag(); }
-  Timestamp start_after(Timestamp time) const { return shown_start_after(time - spec_.lag()) + spec_.lag(); }
-  Timestamp shown_start_by(Timestamp time) const;
-  Timestamp shown_start_after(Timestamp time) const;
-  bool is_local_edge(Timestamp time) const;
-  bool is_repeated(Timestamp time) const;
-  Duration offset_at(Timestamp time) const;
-  Timestamp offset_change(Timestamp before, Timestamp after) const;
+  Timestamp start_by(Timestamp time) const { return starts_.last_by(time - spec_.lag()) + spec_.lag(); }
+  Timestamp start_after(Timestamp time) const {
+    return starts_.first_after(time - spec_.lag()) + spec_.lag();
+  }
 
   WindowSpec spec_;
-  absl::TimeZone zone_;
+  expr::Edges starts_;  // As they are shown.
 };
 
 }  // namespace millrace::window

@@ -8,10 +8,18 @@ SELECT time_bucket('1 day', timestamptz '2026-03-29 22:30Z', 'Europe/Berlin'), t
 > 2026-03-29 22:00:00+00 | 2026-03-31 22:00:00+00 | 2025-12-31 23:30:00+00 | 2026-03-28 23:00:00+00
 SELECT time_bucket('1 hour', timestamptz '2026-01-01 00:10Z', interval '15 minutes'), time_bucket('1 year', date '2026-03-29', date '2000-04-09'),
   time_bucket(10, -7), time_bucket(10, 27::bigint, 5), time_bucket(NULL, now());
-> 2025-12-31 23:15:00+00 | 2025-04-01 | -10 | 25 | NULL
+> 2025-12-31 23:15:00+00 | 2025-04-09 | -10 | 25 | NULL
 SELECT time_bucket(width, timestamptz '2026-05-05 05:05Z') FROM (VALUES (interval '2 hours'), ('2 months')) w (width);
 > 2026-05-05 04:00:00+00
 > 2026-05-01 00:00:00+00
+-- The origin of months gives their day and hour too.
+SELECT time_bucket('1 month', t, timestamptz '2026-01-15 06:00Z'), time_bucket('1 month', t, 'Europe/Berlin', timestamptz '2026-01-15 06:00+01'),
+  time_bucket(width, t, timestamptz '2026-01-15 06:00Z')
+  FROM (VALUES (timestamptz '2026-04-15 05:59Z', interval '3 months'), ('2026-04-15 06:00Z', '1 day')) times (t, width);
+> 2026-03-15 06:00:00+00 | 2026-04-15 04:00:00+00 | 2026-01-15 06:00:00+00
+> 2026-04-15 06:00:00+00 | 2026-04-15 04:00:00+00 | 2026-04-15 06:00:00+00
+SELECT time_bucket('1 month', now(), timestamptz '2026-01-29Z');
+> ERROR 0A000: buckets of months cannot begin on a day that some months lack
 SELECT time_bucket('0 s', now());
 > ERROR 22023: period must be greater than 0
 SELECT time_bucket('1 month 1 day', now());
