@@ -127,9 +127,13 @@ void Rows::append(size_t column, const Value& value, ColumnBuilder& out) {
     if (schema_[column].not_null) throw Error("23502", "it cannot be NULL");
     out.add_null();
   } else if (const auto* text = std::get_if<std::string_view>(&value)) {
+    if (const auto cut = format::kept_in_its_second(*text, out.type(), values_.epoch))
+      return append(column, std::string_view(*cut), out);
     if (out.type().id != TypeId::kTimestamp) return parse(column, *text, out);
     const int64_t time = format::parse_in_pass(*text, values_, pass_);
-    if (column == needs_offset_ && format::needs_zone(*text, values_)) throw format::MissingZone(*text);
+    if (needs_offset_ && format::needs_stated_zone(column == needs_offset_) &&
+        format::needs_zone(*text, values_))
+      throw format::MissingZone(*text);
     out.add(time);
   } else if (!append_directly(value, out)) {
     parse(column, std::visit([](auto held) { return text_of(held); }, value), out);

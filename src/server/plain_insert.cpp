@@ -137,7 +137,8 @@ class TupleReader {
   int64_t read_time(std::string_view text, size_t column) {
     const int64_t time = format::parse_timestamp(text, options_);
     format::refuse_unclear_time(text, options_);
-    require(column != needs_offset_ || !format::needs_zone(text, options_));
+    require(!needs_offset_ || !format::needs_stated_zone(column == needs_offset_) ||
+            !format::needs_zone(text, options_));
     return time;
   }
 

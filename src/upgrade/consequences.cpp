@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "catalog/model/source_rules.h"
+#include "column/dropped.h"
 #include "window/definition/erasures.h"
 
 namespace millrace::upgrade {
@@ -36,11 +37,32 @@ std::vector<std::string> consequences_of_layout_8(const catalog::State& state) {
   return sentences;
 }
 
+// See format::needs_stated_zone().
+std::vector<std::string> tables_that_come_to_need_a_zone(const catalog::State& state) {
+  std::vector<std::string> names;
+  for (const auto& [name, table] : state.tables) {
+    const auto is_time = [&](uint32_t column) { return table->schema[column].type.id == TypeId::kTimestamp; };
+    if (!table->rollup && !table->options.zone &&
+        std::ranges::count_if(live_columns(table->schema), is_time) > 1)
+      names.push_back(name);
+  }
+  return names;
+}
+
 }  // namespace
 
 std::vector<std::string> consequences_of_finalizing(const catalog::State& state) {
   std::vector<std::string> sentences;
   if (state.layout < 8) sentences = consequences_of_layout_8(state);
+  if (const std::vector<std::string> names = tables_that_come_to_need_a_zone(state); !names.empty()) {
+    sentences.push_back(
+        fmt::format("The tables {} have further timestamptz columns, in which a time without an offset was "
+                    "read as UTC. It "
+                    "now stops its load, INSERT or Kafka subscription, unless a zone is stated. To go on as "
+                    "before, first "
+                    "run ALTER TABLE ... SET (zone = 'UTC').",
+                    fmt::join(names, ", ")));
+  }
   return sentences;
 }
 

@@ -130,6 +130,17 @@ def test_types_that_tables_lack_and_fields_that_are_no_columns(shared_cluster: C
     assert post(meters.node, meters.table, data)["duplicate"] == 1
 
 
+@pytest.mark.parametrize("options", [{}, {"flavor": "spark"}])
+def test_a_days_last_local_nanosecond_stays_in_that_day(shared_cluster: Cluster,
+                                                        options: dict[str, str]) -> None:
+    meters = Meters(shared_cluster[0], view=False, partitions=1)
+    data = peers("by_pyarrow", {"meter": "int64()", "ts": "timestamp('ns')"},
+                 [(1, 1_751_414_399_999_999_999)], **options)
+    assert "zone must be given" in str(post(meters.node, meters.table, data))
+    assert post(meters.node, meters.table, data, zone="Europe/Berlin")["saved"] == 1
+    assert meters.node.sql(f"SELECT ts::text FROM {meters.table}") == [("2025-07-01 21:59:59.999999+00",)]
+
+
 def test_exports_are_read_back_exactly(shared_cluster: Cluster) -> None:
     node, rows = shared_cluster[0], draw(3000)
     create(node, "exported")

@@ -1,4 +1,4 @@
-"""An event time without an offset is stored only if the load, the session or the table says where it is."""
+"""A record's time without an offset is stored only if the load, the session or the table says where it is."""
 
 from collections.abc import Callable
 from datetime import datetime
@@ -8,7 +8,8 @@ from typing import Any
 import psycopg
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, eventually
+from harness.erasure import unfinalized
 from harness.meters import Meters, StrictMeters
 
 LOCAL = "2025-07-01 12:00:00"
@@ -145,26 +146,65 @@ def test_a_startup_parameter_gives_the_zone(shared_cluster: Cluster) -> None:
     assert hours(meters) == [3]
 
 
-def test_only_the_event_time_needs_a_zone(shared_cluster: Cluster) -> None:
+def test_every_timestamp_column_needs_a_zone_and_no_condition_does(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False, partitions=1)
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN seen timestamptz")
     into, aware = f"INSERT INTO {meters.table} (meter, ts, seen) ", f"{LOCAL}Z"
+    refusal = psycopg.errors.InvalidDatetimeFormat
+    assert_names_all_three(meters.send({"meter": 1, "ts": aware, "seen": LOCAL}).json()["error"]["message"])
     with meters.node.connect() as connection:
         for source in ("VALUES (1, %s, %s)", "VALUES (1 + 0, %s, %s::timestamptz)",
                        "SELECT r.*, %s FROM (VALUES (1, %s::timestamptz)) AS r"):
             for local in LOCAL, datetime.fromisoformat(LOCAL):
                 values = (local, aware) if "*" in source else (aware, local)
-                connection.cursor().executemany((into + source).encode(), [values] * 2)
+                with pytest.raises(refusal):
+                    connection.cursor().executemany((into + source).encode(), [values] * 2)
         for source in (f"SELECT * FROM (VALUES (1, timestamptz '{aware}', timestamptz '{LOCAL}')) AS r",
+                       f"VALUES (1, to_timestamp(1751371200), '{LOCAL}')",
+                       "VALUES " + ",".join([f"(1, '{aware}', '{LOCAL}')"] * 200)):
+            with pytest.raises(refusal):
+                connection.execute((into + source).encode())
+        with (pytest.raises(refusal),
+              connection.cursor().copy(f"COPY {meters.table} (meter, ts, seen) FROM STDIN CSV") as copy):
+            copy.write(f"1,{aware},{LOCAL}\n")
+        assert hours(meters) == []
+        for source in (f"VALUES (1, timestamp '{LOCAL}' AT TIME ZONE 'UTC', to_timestamp(1751371200))",
                        f"SELECT meter, ts, seen FROM {meters.table} WHERE ts >= '{LOCAL}'",
                        f"SELECT meter, ts, seen FROM {meters.table} WHERE ts IN ('{LOCAL}', '2025-01-01')",
-                       f"SELECT meter, ts, seen FROM {meters.table} WHERE ts = ANY('{{{LOCAL},2025-01-01}}')",
-                       f"VALUES (1, timestamp '{LOCAL}' AT TIME ZONE 'UTC', '{LOCAL}')",
-                       f"VALUES (1, to_timestamp(1751371200), '{LOCAL}')",
-                       "VALUES " + ",".join([f"(1, '{aware}', '{LOCAL}')"] * 100)):
+                       f"SELECT meter, ts, seen FROM {meters.table} "
+                       f"WHERE ts = ANY('{{{LOCAL},2025-01-01}}')"):
             connection.execute((into + source).encode())
         connection.execute(f"{into} VALUES (2, date_trunc('day', now()), NULL)".encode())
     assert meters.node.sql(f"SELECT seen = ts FROM {meters.table} ORDER BY meter") == [(True,), (None,)]
+
+
+def test_other_columns_come_to_need_a_zone_when_an_upgrade_is_finalized(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = unfinalized(make_cluster())
+    meters = Meters(cluster[0], view=False, partitions=1)
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN seen timestamptz")
+    record = {"meter": 1, "ts": f"{LOCAL}Z", "seen": LOCAL}
+    meters.save(record)
+    assert f"tables {meters.table} have further timestamptz" in cluster.run(
+        "upgrade", "--finalize", "--yes").stdout
+    eventually(lambda: meters.send(record).status == 400)
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (zone = 'UTC')")
+    assert meters.send(record).json()["duplicate"] == 1
+
+
+def test_a_load_rounds_no_time_into_the_next_second(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], BERLIN, view=False, partitions=1)
+    for meter, (time, options) in enumerate([
+            ("2025-07-01T23:59:59.9999999Z", {}), ("2025-07-02 01:59:59.999999999", {}),
+            ("02.07.2025 01:59:59.9999995", {"date_order": "dmy"}), ("1751414399.9999998", {"epoch": "s"}),
+            ("1.7514143999999998e9", {"epoch": "s"}), ("1751414399999.9999", {"epoch": "ms"}),
+            ("1751414399999999.6", {"epoch": "us"}), ("2025-07-01T23:59:59.9999986Z", {})]):
+        assert meters.post(f"meter,ts\n{meter},{time}\n", "text/csv", **options).json()["saved"] == 1
+    with (meters.node.connect() as connection,
+          connection.cursor().copy(f"COPY {meters.table} (meter, ts) FROM STDIN CSV") as copy):
+        copy.write("8,2025-07-01T23:59:59.9999999Z\n")
+    assert meters.node.sql(f"SELECT ts::text, count(*) FROM {meters.table} GROUP BY 1") == [
+        ("2025-07-01 23:59:59.999999+00", 9)]
 
 
 @pytest.mark.parametrize("way", ["feed", "http"])

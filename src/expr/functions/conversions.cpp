@@ -231,10 +231,27 @@ void refuse_unclear_text(std::string_view text, const format::Options& options) 
   format::refuse_unclear_time(text, options);
 }
 
-// Gives its text or local timestamp as it is, or throws.
+// For text from outside, which is read as a load's would be.
+Column kept_in_their_seconds(const Column& texts) {
+  ColumnBuilder kept(kText);
+  for (size_t row = 0; row < texts.size(); ++row) {
+    const auto cut =
+        texts.is_null(row) ? std::nullopt : format::kept_in_its_second(texts.string(row), kTimestamp, {});
+    if (!cut) continue;
+    kept.append(texts, kept.size(), row);
+    kept.add_string(*cut);
+  }
+  if (kept.size() == 0) return texts;
+  kept.append(texts, kept.size(), texts.size());
+  return kept.view();
+}
+
+// Gives its text or local timestamp, or throws.
 Kernel clear_time(const Expr& call) {
   return [options = options_of(call)](Operands operands, size_t rows) {
-    const Column& times = operands[0].column;
+    const Column& given = operands[0].column;
+    const bool is_loaded = given.type == kText && options.date_order == format::DateOrder::kNone;
+    Column times = is_loaded ? kept_in_their_seconds(given) : given;
     for (size_t row = 0; row < rows; ++row) {
       if (times.is_null(row)) continue;
       times.type == kText

@@ -135,11 +135,11 @@ Bytes widened(const StoredValues& values) {
   });
 }
 
-// To the nearest, and a half to the even one, as a timestamp's text is read.
+// To the nearest, and a half to the even one, as a load reads a timestamp's text: never into the next second.
 int64_t micros_of_nanos(int64_t nanos) {
   const int64_t micros = nanos / 1000 - (nanos % 1000 < 0 ? 1 : 0);
   const int64_t rest = (nanos % 1000 + 1000) % 1000;
-  return micros + (rest + (micros & 1) > 500 ? 1 : 0);
+  return micros + (rest + (micros & 1) > 500 && (micros + 1) % kMicrosPerSecond != 0 ? 1 : 0);
 }
 
 // One that is beyond the range of microseconds stays beyond that of timestamps.

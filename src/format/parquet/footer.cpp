@@ -1,5 +1,7 @@
 #include "format/parquet/footer.h"
 
+#include "format/parquet/arrow_schema.h"
+
 namespace millrace::format::parquet {
 namespace {
 
@@ -82,6 +84,9 @@ Footer::Footer(const InputFile& file) : in_(file, kPieceBytes, "the footer") {
     } else if (field == FooterField::kRowGroups && !row_groups_at) {
       row_groups_left_ = read_list_size(type);
       row_groups_at = check_row_groups();
+    } else if (field == FooterField::kNotes &&
+               std::ranges::count(fields_, Physical::kInt96, &FileField::physical) > 0) {
+      read_notes(read_list_size(type));
     } else {
       in_.read_by_hand([&](TProtocol& in) { in.skip(type); });
     }
@@ -132,6 +137,19 @@ void Footer::read_schema(uint32_t elements) {
     chunks_ += is_leaf ? 1 : 0;
   }
   require(nested_left == 0 && top_fields == std::ssize(fields_), "the schema's fields do not add up");
+}
+
+// An INT96 is an instant, as Spark writes it, unless its writer says that it is a local time.
+void Footer::read_notes(uint32_t notes) {
+  while (notes-- > 0) {
+    const auto note = in_.read<meta::KeyValue>();
+    if (note.key != kArrowSchemaNote) continue;
+    const std::vector<bool> are_local = local_times_in_arrow_schema(note.value);
+    require(are_local.size() == fields_.size(), "its Arrow schema has other fields than the file");
+    for (size_t place = 0; FileField& field : fields_) {
+      if (are_local[place++] && field.physical == Physical::kInt96) field.type = {TypeId::kLocalTimestamp};
+    }
+  }
 }
 
 uint64_t Footer::read_row_group(std::vector<ChunkPlace>& places) {

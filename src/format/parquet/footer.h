@@ -33,6 +33,7 @@ class Footer {
  private:
   uint32_t read_list_size(TType type);
   void read_schema(uint32_t elements);
+  void read_notes(uint32_t notes);
   uint64_t check_row_groups();
   // Appends the places of its chunks, and returns its rows. One without rows has no places.
   uint64_t read_row_group(std::vector<ChunkPlace>& places);

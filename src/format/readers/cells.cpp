@@ -120,6 +120,11 @@ void refuse_span_of_time(std::string_view text, const Options& values) {
   }
 }
 
+bool lacks_zone(const ReadOptions& options, size_t column) {
+  const bool is_of_stream = options.event_time || !options.key.empty();
+  return options.lacks_zone && is_of_stream && needs_stated_zone(column == options.event_time);
+}
+
 Cells::Cells(const ReadOptions& options) : options_(options) {
   const HourPass pass = options.conventions.repeated_hour;
   const bool is_copy = options.syntax >= Syntax::kParquet &&
@@ -354,6 +359,8 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
   if (reader.length_max) cell = fit_length(cell, *reader.length_max);
   if (can_grow(type)) return out.add_string(written_out(cell, row, column));
   if (options_.syntax == Syntax::kCopyBinary) return parse_binary(cell, out);
+  if (const auto cut = local_times_ ? kept_in_its_second(cell, type, options_.values.epoch) : std::nullopt)
+    cell = cells_[row * width_ + column] = keep(*cut);
   if (reader.strings) {
     check_utf8(cell);
     const uint32_t code = out.code_of(cell);
@@ -365,7 +372,7 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     const int64_t time =
         is_copy ? parse_timestamp(cell, options_.values) : parse_loaded_timestamp(cell, options_.values);
     has_used_zone_ = has_used_zone_ || needs_zone(cell, options_.values);
-    if (lacks_zone(column) && needs_zone(cell, options_.values)) throw MissingZone(cell);
+    if (lacks_zone(options_, column) && needs_zone(cell, options_.values)) throw MissingZone(cell);
     out.add(local_times_ ? local_times_->place(cell, time, column != options_.event_time) : time);
   } else if (type.id == TypeId::kTimeOfDay && options_.syntax < Syntax::kCopyCsv) {
     out.add(parse_loaded_time_of_day(cell, options_.values.date_order));
@@ -412,7 +419,7 @@ void Cells::convert_column(size_t column) {
   if (options_.syntax != Syntax::kCopyBinary) {
     const CellColumn cells{&cells_[column], width_, rows_};
     const bool local_is_utc = type.id == TypeId::kTimestamp && has_used_zone_ &&
-                              options_.values.zone == absl::UTCTimeZone() && !lacks_zone(column);
+                              options_.values.zone == absl::UTCTimeZone() && !lacks_zone(options_, column);
     if (PlainValues plain; read_plain(cells, type, local_is_utc, plain))
       return add_plain_values(plain, rows_, builder_[column], add_other);
     if (type.id == TypeId::kText && rows_ == block_rows_ && !strings)

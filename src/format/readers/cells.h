@@ -30,6 +30,9 @@ std::optional<std::string> with_decimal_point(std::string_view text);
 // Throws at "10:00 - 10:15", which as a timestamp has an offset of over ten hours.
 void refuse_span_of_time(std::string_view text, const Options& values);
 
+// Whether a time without an offset is refused in this column.
+bool lacks_zone(const ReadOptions& options, size_t column);
+
 class Cells {
  public:
   // A record with less text than this, and as little for its open column, cannot pass kRecordBytesMax.
@@ -211,7 +214,6 @@ class Cells {
   void add_typed(size_t column, const Column& values);
   void convert_cell(size_t row, size_t column);
   std::string written_out(std::string_view cell, size_t row, size_t column);
-  bool lacks_zone(size_t column) const { return options_.lacks_zone && column == options_.event_time; }
   void parse(std::string_view cell, size_t row, size_t column);
   std::string_view raw_of(size_t row) const {
     return typed_ != nullptr ? typed_->describe(typed_->first_row + converted_rows_ + row)

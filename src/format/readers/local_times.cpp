@@ -1,7 +1,9 @@
 #include "format/readers/local_times.h"
 
+#include "base/finalized.h"
 #include "base/time.h"
 #include "format/parse.h"
+#include "format/readers/json_object.h"
 #include "format/scan.h"
 
 namespace millrace::format {
@@ -20,6 +22,10 @@ std::optional<absl::Time> wall_time(std::string_view text, Options values) {
   if (micros % kMicrosPerDay == 0 && !has_time_of_day(text, values.date_order)) return std::nullopt;
   return absl::FromUnixMicros(micros);
 }
+
+constexpr std::string_view kWaysToGiveZone =
+    "by the load (--zone, or the option zone), the session (SET TimeZone = 'UTC') or the table (ALTER TABLE "
+    "... SET (zone = 'UTC'))";
 
 using Kind = absl::TimeZone::TimeInfo::CivilKind;
 
@@ -54,11 +60,16 @@ bool is_local_time(std::string_view text, const Options& values) {
 }
 
 MissingZone::MissingZone(std::string_view time)
-    : Error(kInvalidDatetime,
-            "the event time \"{}\" has no offset, so its zone must be given: by the load (--zone, or the "
-            "option zone), the session (SET TimeZone = 'UTC') or the table (ALTER TABLE ... SET (zone = "
-            "'UTC'))",
-            excerpt(time)) {}
+    : Error(kInvalidDatetime, "the time \"{}\" has no offset, so its zone must be given: {}", excerpt(time),
+            kWaysToGiveZone) {}
+
+MissingZone MissingZone::for_instants(std::string_view field, std::string_view column_type) {
+  return MissingZone(Error(kInvalidDatetime,
+                           "field \"{}\" has instants, but its column is a {}, so the zone must be given: {}",
+                           field, column_type, kWaysToGiveZone));
+}
+
+bool needs_stated_zone(bool is_event_time) { return is_event_time || is_finalized(); }
 
 void refuse_unclear_time(absl::Time wall, const absl::TimeZone& zone) {
   const absl::CivilSecond time = absl::ToCivilSecond(wall, absl::UTCTimeZone());
@@ -101,6 +112,23 @@ int64_t parse_earliest(std::string_view text, Options values) {
   const absl::TimeZone::TimeInfo times = values.zone.At(absl::UTCTimeZone().At(*wall).cs);
   if (times.kind == absl::TimeZone::TimeInfo::SKIPPED) return absl::ToUnixMicros(times.trans);
   return micros - absl::ToInt64Microseconds(times.post - times.pre);
+}
+
+std::optional<std::string> kept_in_its_second(std::string_view text, Type type, EpochUnit epoch) {
+  const bool is_time =
+      type.id == TypeId::kTimestamp || type.id == TypeId::kLocalTimestamp || type.id == TypeId::kTimeOfDay;
+  if (!is_time || !text.contains("999")) return std::nullopt;
+  const bool is_count = epoch != EpochUnit::kNone && is_json_number(trim(text));
+  std::string cut = is_count ? normalize_numeric(text) : std::string(text);
+  // The digits of the last microsecond, as the unit has them.
+  const std::string_view last = !is_count || epoch == EpochUnit::kSeconds ? ".999999"
+                                : epoch == EpochUnit::kMillis             ? "999.999"
+                                                                          : "999999.";
+  const size_t found = cut.find(last);
+  if (found == std::string::npos) return std::nullopt;
+  const size_t beyond = found + last.size();
+  if (beyond == cut.size() || cut[beyond] < '5' || cut[beyond] > '9') return std::nullopt;
+  return cut.erase(beyond, cut.find_first_not_of("0123456789", beyond) - beyond);
 }
 
 const std::optional<ClockChange>& ClockChanges::near(int64_t micros) {

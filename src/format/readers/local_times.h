@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/time.h"
+#include "column/type.h"
 #include "format/readers/conventions.h"
 
 namespace millrace::format {
@@ -11,12 +12,19 @@ namespace millrace::format {
 // Whether a valid timestamp has a time of day, and names no zone but that of `values`.
 bool is_local_time(std::string_view text, const Options& values);
 
-// The refusal of an event time that has no offset, and for which nobody has said where it is. Taking it for
+// The refusal of a record's time that has no offset, and for which nobody has said where it is. Taking it for
 // UTC would shift local times, and make the second pass of a repeated hour look like a resend of the first.
 struct MissingZone : Error {
   explicit MissingZone(std::string_view time);
   explicit MissingZone(Error reworded) : Error(std::move(reworded)) {}
+
+  // The other way round: for a field of instants that fills a column without a zone.
+  static MissingZone for_instants(std::string_view field, std::string_view column_type);
 };
+
+// Whether a stream table's timestamptz column is refused so. Until an upgrade is finalized, the others are
+// read in UTC, as the nodes of the previous release read them.
+bool needs_stated_zone(bool is_event_time);
 
 // These throw at a local time that the zone has twice or never.
 void refuse_unclear_time(absl::Time wall, const absl::TimeZone& zone);
@@ -27,6 +35,10 @@ int64_t parse_in_pass(std::string_view text, const Options& values, HourPass pas
 
 // The earliest instant that a local time may mean. Any other timestamp is parsed as usual.
 int64_t parse_earliest(std::string_view text, Options values);
+
+// A load never rounds a time into the next second, which may be that of another window or record. If `text`
+// would be, this gives it without the digits beyond microseconds.
+std::optional<std::string> kept_in_its_second(std::string_view text, Type type, EpochUnit epoch);
 
 // In microseconds.
 struct ClockChange {

@@ -1,6 +1,7 @@
 #include "format/readers/parquet_records.h"
 
 #include "format/bytea.h"
+#include "format/check_values.h"
 #include "format/print.h"
 #include "format/readers/json_object.h"
 #include "format/readers/typed_values.h"
@@ -77,7 +78,8 @@ void ParquetRecords::match_fields() {
     const bool is_text =
         field.type.id == TypeId::kBytes && !(use.column && options_.schema[*use.column].type == field.type);
     const Type type = is_text ? Type{TypeId::kText} : field.type;
-    inputs_.push_back({use, field.name, type, ValueWriter(type, Style::kJson), is_observed});
+    inputs_.push_back(
+        {use, field.name, type, ValueWriter(type, Style::kJson), NullWords(type, options_), is_observed});
   }
   check_fields(uses);
   if (selected.empty()) throw Error(kBadRecord, "the file has no field to load");
@@ -146,6 +148,7 @@ std::optional<Records> ParquetRecords::next(size_t text_bytes) {
   }
   if (next_row_ == batch_.rows) {
     batch_.columns.clear();
+    values_.clear();
     typed_.columns.clear();
   }
   records.rows_in_input = file_->rows();
@@ -162,21 +165,14 @@ void ParquetRecords::convert_batch() {
     values.type = input.type;
     longest_record += longest_string(values) + (input.column ? 0 : input.name.size());
     std::optional<TypedValues> typed;
-    if (input.column && !has_null_word(index)) typed = convert_typed(values, options_, *input.column);
+    values_.push_back(input.null_words.without_them(values, [&](size_t row) { return text_of(index, row); }));
+    if (input.column) typed = convert_typed(values_.back(), options_, *input.column);
     if (!typed || typed->leaves_some || input.is_observed) by_text_.push_back(index);
     if (!typed) continue;
     if (typed->has_used_zone) cells_.note_zone_used();
     typed_.columns[*input.column] = std::move(typed->values);
   }
   may_be_long_ = longest_record > Cells::kLongBytes;
-}
-
-bool ParquetRecords::has_null_word(size_t input) {
-  if (options_.conventions.null_words.empty()) return false;
-  for (size_t row = 0; row < batch_.rows; ++row) {
-    if (!batch_.columns[input].is_null(row) && cells_.is_null_word(text_of(input, row))) return true;
-  }
-  return false;
 }
 
 // The usual case, in which no row needs a look of its own.
@@ -219,22 +215,21 @@ void ParquetRecords::add_record(size_t row) {
 // Strings are read as the fields of CSV are.
 void ParquetRecords::add_field(size_t index, size_t row, std::span<std::string_view> record) {
   const Input& input = inputs_[index];
-  const Column& values = batch_.columns[index];
+  const Column& values = values_[index];
   const bool is_null = values.is_null(row);
   if (input.column) {
     const std::optional<Column>& typed = typed_.columns[*input.column];
     std::string_view& cell = record[*input.column] = {};
     if (is_null || (typed && !typed->is_null(row) && !input.is_observed)) return;
     const TypeId to = options_.schema[*input.column].type.id;
-    if (!is_spelled_out(values)) {
-      cell = cells_.keep(to == TypeId::kJsonb ? json_of(index, row) : text_of(index, row));
+    if (!is_spelled_out(values) || values.type.id == TypeId::kNumeric) {
+      cell = cells_.keep(cell_of(index, row));
     } else if (const std::string_view text = values.string(row); takes_blanks({to}) || !trim(text).empty()) {
       cell = text.empty() ? cells_.keep(text) : text;
     }
   } else if (input.part) {
     cells_.add_part(*input.part, is_null ? std::string_view() : cells_.keep(text_of(index, row)));
-  } else if (!is_null &&
-             (options_.conventions.null_words.empty() || !cells_.is_null_word(text_of(index, row)))) {
+  } else if (!is_null) {
     try {
       // Only what is one JSON value may go among the others.
       if (values.type.id == TypeId::kJsonb) {
@@ -266,6 +261,25 @@ std::string_view ParquetRecords::text_of(size_t input, size_t row) {
   }
   const std::string_view json = json_of(input, row);
   return json.starts_with('"') ? json.substr(1, json.size() - 2) : json;
+}
+
+// The text that means the value for its column.
+std::string_view ParquetRecords::cell_of(size_t index, size_t row) {
+  const Input& input = inputs_[index];
+  const Type to = options_.schema[*input.column].type;
+  if (to.id == TypeId::kJsonb) return json_of(index, row);
+  if (input.type.id == TypeId::kNumeric && is_integer(to)) return without_trailing_zeros(text_of(index, row));
+  if (input.type.id != TypeId::kTimestamp || (to.id != TypeId::kDate && to.id != TypeId::kLocalTimestamp))
+    return text_of(index, row);
+  // The column keeps what the clocks showed, which depends on where they are.
+  const int64_t instant = batch_.columns[index].as<int64_t>()[row];
+  if (instant < kMicrosMin || instant > kMicrosMax) return text_of(index, row);
+  if (options_.lacks_zone && !options_.key.empty())
+    throw MissingZone::for_instants(printable(input.name, 100), to.name());
+  cells_.note_zone_used();
+  value_.truncate(0);
+  print_timestamp(value_, instant, options_.values.zone);
+  return value_.view();
 }
 
 // A row has no text of its own, so an invalid one is set aside as a JSON object. A long one is cut, so it

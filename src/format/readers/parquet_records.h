@@ -3,6 +3,7 @@
 
 #include "format/parquet/file_reader.h"
 #include "format/readers/cells.h"
+#include "format/readers/null_words.h"
 #include "format/writer.h"
 
 namespace millrace::format {
@@ -30,19 +31,20 @@ class ParquetRecords {
     std::string name;
     Type type;  // That its values are taken to have.
     ValueWriter json;
+    NullWords null_words;
     bool is_observed = false;  // Whether the order of the rows needs its text.
   };
 
   void match_fields();
   void check_fields(const std::vector<FieldUse>& uses) const;
   void convert_batch();
-  bool has_null_word(size_t input);
   std::optional<Batch> whole_batch() const;
   void add_record(size_t row);
   void add_field(size_t input, size_t row, std::span<std::string_view> record);
   // These last until the next call. Only JSON has a NULL.
   std::string_view json_of(size_t input, size_t row);
   std::string_view text_of(size_t input, size_t row);
+  std::string_view cell_of(size_t input, size_t row);
   std::string_view describe(size_t row);
 
   const ReadOptions& options_;
@@ -57,6 +59,7 @@ class ParquetRecords {
 
   // Of the batch that is being read.
   Batch batch_;
+  std::vector<Column> values_;  // Its columns, with NULL for the null words.
   size_t next_row_ = 0;
   Cells::TypedRows typed_;
   std::vector<size_t> by_text_;  // The inputs that have values which typed_ lacks.

@@ -50,8 +50,9 @@ struct ReadOptions {
   std::vector<uint32_t> key;
   std::optional<size_t> event_time;
   Options values;
-  // Whether nobody has said what `values.zone` is. An event time that needs it then stops the reading with
-  // MissingZone, even if invalid records are kept: the rest would go the same way.
+  // Whether nobody has said what `values.zone` is. A stream table's time that needs it then stops the reading
+  // with MissingZone, even if invalid records are kept: the rest would go the same way.
+  // See needs_stated_zone() for the columns.
   bool lacks_zone = false;
   Conventions conventions;  // The COPY syntaxes take only `repeated_hour`.
   // Whether reading goes on after an invalid record.

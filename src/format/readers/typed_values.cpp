@@ -229,8 +229,7 @@ std::optional<TypedValues> times(const Column& from, const ReadOptions& options,
     return from.type.width() == 4 ? times_of_numbers<int32_t>(from, to, unit)
                                   : times_of_numbers<int64_t>(from, to, unit);
   }
-  if (from.type.id != TypeId::kLocalTimestamp || (options.lacks_zone && column == options.event_time))
-    return std::nullopt;
+  if (from.type.id != TypeId::kLocalTimestamp || lacks_zone(options, column)) return std::nullopt;
   SteadyOffsets offsets(options.values.zone);
   TypedValues placed = convert_each<int64_t, int64_t>(from, to, [&offsets](int64_t local, int64_t& slot) {
     const std::optional<int64_t> offset = offsets.at(local);

@@ -1,8 +1,10 @@
 // Files of other writers, and other readers of these, are in tests/ingest/test_parquet.py.
+#include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 #include <lz4.h>
 
 #include "column/tests/random_column.h"
+#include "format/parquet/arrow_schema.h"
 #include "format/parquet/compression.h"
 #include "format/parquet/file_reader.h"
 #include "format/parquet/file_writer.h"
@@ -52,9 +54,9 @@ InputFile input_of(std::string_view file) {
           [file](uint64_t offset, size_t size) { return Bytes::copy_of(file.substr(offset, size)); }};
 }
 
-std::string csv_of(const Schema& schema, const Batch& rows) {
+std::string csv_of(const Schema& schema, const Batch& rows, const Options& options = {}) {
   Buffer text;
-  RowWriter::csv(schema).write_rows(text, rows);
+  RowWriter::csv(schema, options).write_rows(text, rows);
   return std::string(text.view());
 }
 
@@ -214,7 +216,7 @@ TEST(Parquet, AValueMeansWhatItsTextMeans) {
        {"NaN", "Infinity", "1e300", "1e-300", "0.1"},
        {{kReal}, {kDouble}, {kNumeric, 9, 3}, {kBigint}}},
       {{kLocalTimestamp}, times, {{kTimestamp}, {kLocalTimestamp}, {kDate}}},
-      {{kTimestamp}, times, {{kTimestamp}, {kDate}}},
+      {{kTimestamp}, times, {{kTimestamp}, {kLocalTimestamp}, {kDate}}},
       {{kDate}, {"2026-03-29"}, {{kTimestamp}, {kDate}, {kText}}},
       {{kText}, {"", " ", "12", "n/a", "toolong", "true"}, {{kText}, {kInteger}, {kBoolean}, {kJsonb}}},
   };
@@ -232,9 +234,80 @@ TEST(Parquet, AValueMeansWhatItsTextMeans) {
                             .keep_invalid = true};
         if (is_strict) options.conventions.null_words = {"n/a", "-7"};
         if (is_strict && to.id == kText) options.rules[1].length_max = 4;
-        EXPECT_EQ(load(options, file_of(fields, rows)), load(options, "k,v\n" + csv_of(fields, rows)))
+        EXPECT_EQ(load(options, file_of(fields, rows)),
+                  load(options, "k,v\n" + csv_of(fields, rows, options.values)))
             << from.name() << " to " << to.name();
       }
+    }
+  }
+}
+
+// Each is loaded alone, and in a batch with a null word that is spelled otherwise than Millrace prints it.
+TEST(Parquet, ANullWordIsAValueAndChangesNoOther) {
+  std::mt19937_64 random(2);  // NOLINT(bugprone-random-generator-seed)
+  const std::vector<Type> numbers = {{kInteger},        {kBigint},  {kNumeric, 9, 3}, {kNumeric, 30, 20},
+                                     {kNumeric, 38, 2}, {kNumeric}, {kReal},          {kDouble}};
+  for (const Type from : numbers) {
+    std::vector<std::string> texts;
+    while (texts.size() < 30) {
+      texts.push_back(fmt::to_string(random() % 900));
+      if (from.id > kBigint && random() % 2 == 0) texts.back() += fmt::format(".{}", random() % 100);
+    }
+    const auto file = [&] {
+      return file_of({{"v", from}}, {{column_of(from, texts).slice(0, texts.size())}, texts.size()});
+    };
+    const std::string without_word = file();
+    texts.emplace_back("-999");
+    const std::string with_word = file();
+    for (const Type to : numbers) {
+      for (const char* word : {"-999", "-999.0", "-9.99e2"}) {
+        ReadOptions options{.schema = {{"v", to}}, .keep_invalid = true};
+        const std::string alone = load(options, without_word);
+        options.conventions.null_words = {word, "-999.0001", "n/a"};
+        if (from.id == kNumeric && from.precision == 0)
+          options.conventions.null_words = {"-999"};  // It is text.
+        std::vector<std::string> wanted = absl::StrSplit(alone + "\n", '\n');
+        std::vector<std::string> got = absl::StrSplit(load(options, with_word), '\n');
+        EXPECT_THAT(got, testing::UnorderedElementsAreArray(wanted))
+            << from.name() << " to " << to.name() << ", " << word;
+      }
+    }
+  }
+}
+
+TEST(Parquet, AWholeDecimalFillsAnIntegerWhateverItsScale) {
+  for (const Type from : {Type{kNumeric, 9, 2}, {kNumeric, 30, 20}}) {
+    const std::string file = file_of({{"v", from}}, {{column_of(from, {"100", "1.5"})}, 3});
+    EXPECT_EQ(load({.schema = {{"v", {kInteger}}}, .keep_invalid = true}, file), "100\n\n2: 22P02\n");
+  }
+}
+
+TEST(Parquet, AnInstantNeedsAZoneToBecomeADate) {
+  const Column times = column_of({kTimestamp}, {"2026-01-31 23:00Z"});
+  const std::string file = file_of({{"ts", {kTimestamp}}, {"day", {kTimestamp}}}, {{times, times}, 2});
+  const ReadOptions options{
+      .schema = {{"ts", {kTimestamp}}, {"day", {kDate}}}, .key = {0}, .event_time = 0, .lacks_zone = true};
+  EXPECT_THAT(load(options, file), HasSubstr("the zone must be given"));
+}
+
+// Of a local time, an instant in Berlin and a list, as pyarrow writes it.
+TEST(Parquet, AnArrowSchemaTellsLocalTimesAndDamageToItIsAnError) {
+  const std::string note =
+      "/////ygBAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAMAAADIAAAAbAAAAAQAAABU////AAAB"
+      "DBQAAAAcAAAABAAAAAEAAAAUAAAAAQAAAGMAAAAEAAQABAAAAID///8AAAECEAAAACAAAAAEAAAAAAAAAAQAAABpdGVtAAAAAAgA"
+      "DAAIAAcACAAAAAAAAAFAAAAAuP///wAAAQoQAAAAHAAAAAQAAAAAAAAAAQAAAGIAAAAIAAwABgAIAAgAAAAAAAMABAAAAA0AAABF"
+      "dXJvcGUvQmVybGluAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAEKEAAAABgAAAAEAAAAAAAAAAEAAABhAAYACAAGAAYAAAAAAAMA"
+      "AAAAAA==";
+  EXPECT_THAT(local_times_in_arrow_schema(note), testing::ElementsAre(true, false, false));
+  std::mt19937_64 random(3);  // NOLINT(bugprone-random-generator-seed)
+  for (int round = 0; round < 20'000; ++round) {
+    std::string broken = note;
+    for (int change = 0; change <= round % 4; ++change)
+      broken[random() % note.size()] = note[random() % note.size()];
+    try {
+      ASSERT_LE(local_times_in_arrow_schema(broken).size(), note.size());
+    } catch (const Error& error) {
+      ASSERT_TRUE(error.is(kBadFile));
     }
   }
 }

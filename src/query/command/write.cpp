@@ -2,6 +2,7 @@
 #include "base/finalized.h"
 #include "column/builder.h"
 #include "expr/evaluator.h"
+#include "format/readers/local_times.h"
 #include "lsm/background/scheduler.h"
 #include "partition/clock/client.h"
 #include "query/bind/change.h"
@@ -63,7 +64,8 @@ std::optional<Batch> parameters_as_rows(const Environment& environment, const Pg
     expr::Context context = environment.context;
     context.zone = context.table_zone.value_or(context.zone);
     context.may_be_stored = false;
-    context.lacks_zone = context.lacks_zone && columns[i] == target.stream->event_time;
+    context.lacks_zone =
+        context.lacks_zone && format::needs_stated_zone(columns[i] == target.stream->event_time);
     const Expr converted = expr::assign(expr::column(0, given.type()), table[columns[i]].type, context);
     rows.columns[columns[i]] = expr::Evaluator(converted).evaluate({{given.view()}, rows.rows});
   }

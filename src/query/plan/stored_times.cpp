@@ -2,6 +2,7 @@
 
 #include "expr/evaluator.h"
 #include "expr/rewrite.h"
+#include "format/readers/local_times.h"
 #include "query/plan/origins.h"
 
 namespace millrace::query {
@@ -117,7 +118,7 @@ void place_stored_times(Plan& plan, uint32_t event_time, const expr::Context& co
   for (uint32_t column = 0; column < plan.width(); ++column) {
     if (plan.types[column] == expr::kTimestamp) times.insert(column);
   }
-  for_each_origin(plan, {event_time}, [&](Expr& value) {
+  for_each_origin(plan, format::needs_stated_zone(false) ? times : std::set{event_time}, [&](Expr& value) {
     if (is_undecided(value)) value = as_stored(value, context);
   });
   for_each_origin(plan, times, [&](Expr& value) {

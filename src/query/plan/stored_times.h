@@ -11,8 +11,8 @@ namespace millrace::query {
 // For each series, as it is bound. Its steps use a zone too.
 void place_series(Series& series, const expr::Context& context);
 
-// The plan gives a table's rows, and was bound under `context`. Where nobody has stated a zone, only the
-// `event_time` needs one. Throws if a stored time is sure to be refused, so that the statement then saves
+// The plan gives a table's rows, and was bound under `context`. See format::needs_stated_zone() for where
+// nobody has stated a zone. Throws if a stored time is sure to be refused, so that the statement then saves
 // nothing.
 void place_stored_times(Plan& plan, uint32_t event_time, const expr::Context& context);
 
