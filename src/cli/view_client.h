@@ -16,7 +16,8 @@ namespace millrace::cli {
 class ViewClient {
  public:
   ViewClient(const ClientOptions& options, const std::string& name) : client_(options) {
-    const catalog::State state = runtime().run(catalog::fetch_state_for_names(client_.rpc, client_.seeds));
+    const catalog::State state =
+        runtime().run(catalog::fetch_state_for_name(client_.rpc, client_.seeds, name));
     view_ = catalog::find(state.views, key_named(state, name));
     if (!view_) {
       throw query::not_a_view(state, key_named(state, name),

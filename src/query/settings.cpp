@@ -12,8 +12,8 @@
 #include <span>
 
 #include "base/finalized.h"
+#include "catalog/model/search_path.h"
 #include "catalog/model/state.h"
-#include "format/identifiers.h"
 #include "format/parse.h"
 #include "query/parse/errors.h"
 #include "query/pooled_zone.h"
@@ -156,21 +156,8 @@ std::optional<std::string> float_digits(std::string_view text) {
   return std::to_string(digits);
 }
 
-// Names with commas between them, each quoted as in SQL or else taken in lower case.
-std::optional<std::vector<std::string>> parse_names(std::string_view text) {
-  std::optional<std::vector<std::string>> names = format::parse_identifiers(text, ',');
-  if (!names) return std::nullopt;
-  for (std::string& name : *names) {
-    // SQL has cut the schema's own name, between two characters.
-    size_t size = std::min(name.size(), catalog::kSqlNameBytesMax);
-    while (size > 0 && size < name.size() && (name[size] & 0xC0) == 0x80) --size;
-    name.resize(size);
-  }
-  return names;
-}
-
 std::optional<std::string> schemas(std::string_view text) {
-  const std::optional<std::vector<std::string>> names = parse_names(text);
+  const std::optional<std::vector<std::string>> names = catalog::parse_search_path(text);
   if (!names) return std::nullopt;
   // It may become a role's setting, which a node of the previous release would refuse.
   const auto lists = [&](std::string_view name) { return std::ranges::count(*names, name) > 0; };
@@ -208,7 +195,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"millrace.resend", "off", on_or_off},
     {"password_encryption", "scram-sha-256", nullptr},
     {"row_security", "on", on_or_off},
-    {"search_path", "\"$user\", public", schemas},
+    {"search_path", catalog::kUsualSearchPath, schemas},
     {"server_encoding", "UTF8", nullptr, true},
     {"server_version", "15.0", nullptr, true},
     {"server_version_num", "150000", nullptr},
@@ -306,7 +293,9 @@ void Settings::reset(std::string_view name) { values_.erase(spelling(name)); }
 
 bool Settings::has(std::string_view name) const { return find_definition(name) != nullptr; }
 
-std::vector<std::string> Settings::listed_schemas() const { return *parse_names(value_of("search_path")); }
+std::vector<std::string> Settings::listed_schemas() const {
+  return *catalog::parse_search_path(value_of("search_path"));
+}
 
 bool Settings::has_zone() const {
   const std::string zone = value_of("TimeZone");

@@ -1,5 +1,6 @@
 """Teams that share a cluster: what one may do to another, and what happens when they act at once."""
 
+import base64
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -120,3 +121,20 @@ def test_a_copy_has_what_became_of_public(staff: Staff, make_cluster: Callable[.
         cluster.run("schema")  # It has no doubts.
         with cluster[0].connect(user="bob", password="bob") as bob:
             assert ask(bob, f"CREATE VIEW {schema}.v AS SELECT * FROM {schema}.t").error == refusal
+
+
+def test_a_bare_name_that_means_another_table_in_sql_is_refused(staff: Staff) -> None:
+    staff.run("GRANT SELECT, INSERT ON readings TO ann; ALTER ROLE ann SET search_path = shut, lab, public")
+    staff.cluster.command_environment = {"MILLRACE_USER": "ann", "MILLRACE_PASSWORD": "ann"}
+    login = {"Authorization": "Basic " + base64.b64encode(b"ann:ann").decode(), "Content-Type": "text/csv"}
+    record = "meter,ts\n1,2020-01-01Z\n"
+    staff.run(stream_table("shut.readings"))  # It is out of her reach.
+    assert "1 saved" in staff.cluster.run("feed", "readings", input=record).stdout
+    staff.run(f"{stream_table('readings')}; CREATE VIEW total AS SELECT 1", "ann")
+    for command, name in ("feed", "readings"), ("watch", "total"), ("verify", "total"):
+        assert f"but lab.{name} in" in staff.cluster.run(command, name, input=record, check=False).stderr
+    for path, body in ("/v1/tables/readings/records", record), ("/v1/subscribe?view=total", None):
+        reply = staff.cluster[0].http(path, body, login)
+        assert (reply.status, reply.json()["error"]["code"]) == (400, "42P09")
+    assert "1 duplicate" in staff.cluster.run("feed", "public.readings", input=record).stdout
+    assert "1 saved" in staff.cluster.run("feed", "lab.readings", input=record).stdout

@@ -3,8 +3,6 @@
 namespace millrace::catalog {
 namespace {
 
-constexpr std::string_view kAmbiguousName = "42P09";
-
 bool needs_quotes(std::string_view part) { return part.contains('.') || part.starts_with('"'); }
 
 std::string spelled(std::string_view part) {

@@ -11,6 +11,8 @@
 
 namespace millrace::catalog {
 
+inline constexpr std::string_view kAmbiguousName = "42P09";
+
 struct QualifiedName {
   // With a dot between the parts, and no quotes.
   std::string text() const { return schema.empty() ? name : schema + "." + name; }
@@ -31,7 +33,7 @@ std::string with_suffix(const State& state, std::string_view key, std::string_vi
 // is that of a relation from before schemas, which its senders still give without quotes. Throws if such a
 // text could mean two relations.
 QualifiedName parse_name(const State& state, std::string_view text);
-// The key for such a text, where there is no search path.
+// The key for such a text, where there is no search path. See check_bare_name() too.
 std::string key_named(const State& state, std::string_view text);
 
 }  // namespace millrace::catalog

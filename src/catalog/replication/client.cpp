@@ -2,7 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/model/names.h"
 #include "catalog/model/placement.h"
+#include "catalog/replication/presence.h"
 
 namespace millrace::catalog {
 namespace {
@@ -166,10 +168,20 @@ Task<std::optional<State>> fetch_state_from_most(Rpc& rpc, std::vector<Address> 
   co_return newest;
 }
 
-Task<State> fetch_state_for_names(Rpc& rpc, std::vector<Address> seeds) {
-  State state = or_throw(co_await fetch_state(rpc, std::move(seeds)));
+Task<State> fetch_state_for_name(Rpc& rpc, std::vector<Address> seeds, std::string name) {
+  State state = or_throw(co_await fetch_state(rpc, seeds));
   std::optional<State> kept = co_await fetch_state_from_most(rpc, state.keepers);
   if (kept && kept->version > state.version) state = std::move(*kept);
+  if (state.schemas.size() < 2 || !parse_name(state, name).schema.empty()) co_return state;
+  std::ranges::copy(state.keepers, std::back_inserter(seeds));
+  Result<std::monostate> checked;
+  for (const Address& node : seeds) {
+    checked = co_await rpc.call(node, CheckBareName{name}, kCallTimeout);
+    if (checked || !checked.error().is(sqlstate::kUnavailable)) break;
+  }
+  // A node of an earlier release does not know the request.
+  if (!checked && (state.layout >= 9 || !checked.error().is(sqlstate::kUnavailable)))
+    throw Error(checked.error());
   co_return state;
 }
 

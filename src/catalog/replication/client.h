@@ -20,8 +20,9 @@ Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration t
 // Asks all at once, and gives the newest answer once most have answered, or the others have failed.
 Task<std::optional<State>> fetch_state_from_most(Rpc& rpc, std::vector<Address> nodes);
 
-// As fetch_state(), but a node that is cut off does not settle what a name stands for. Throws Error.
-Task<State> fetch_state_for_names(Rpc& rpc, std::vector<Address> seeds);
+// As fetch_state(), but a node that is cut off does not settle what a name stands for. Throws Error,
+// also as check_bare_name() does.
+Task<State> fetch_state_for_name(Rpc& rpc, std::vector<Address> seeds, std::string name);
 
 // Fails with kOtherCluster if three or most of `nodes` belong to another cluster than `rpc`, and none to its
 // own.

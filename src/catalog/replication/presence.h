@@ -14,6 +14,16 @@ struct ReadName {
   Permission permission() const { return {}; }
 };
 
+// Fails as check_bare_name() does. Clients are not told of their roles and paths.
+struct CheckBareName {
+  static constexpr std::string_view kName = "catalog.check_bare_name";
+  using Reply = std::monostate;
+
+  std::string text;
+
+  Permission permission() const { return {}; }
+};
+
 // As consensus::HasLost, for any node of the cluster. If the two share no group, the first question has the
 // one begin to probe the other.
 struct HasLostNode {

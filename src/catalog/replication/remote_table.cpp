@@ -6,7 +6,7 @@
 namespace millrace::catalog {
 
 Task<> RemoteTable::open(std::string name) {
-  const State state = co_await fetch_state_for_names(rpc_, seeds_);
+  const State state = co_await fetch_state_for_name(rpc_, seeds_, name);
   version_ = state.version;
   table_ = state.stream_table(key_named(state, name));
   if (!table_) {  // Clients are not told of other relations.

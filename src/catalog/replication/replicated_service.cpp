@@ -6,6 +6,7 @@
 #include "base/handle.h"
 #include "catalog/access/visible.h"
 #include "catalog/model/schemas.h"
+#include "catalog/model/search_path.h"
 #include "catalog/replication/joining.h"
 #include "catalog/replication/loss_announcer.h"
 #include "catalog/replication/presence.h"
@@ -124,6 +125,12 @@ void ReplicatedService::start(Observer observer) {
   }));
   handlers_.push_back(
       rpc_.serve<ReadName>([this](Caller, ReadName) -> Task<Address> { co_return rpc_.self(); }));
+  handlers_.push_back(
+      rpc_.serve<CheckBareName>([this](Caller caller, CheckBareName request) -> Task<std::monostate> {
+        std::ignore = co_await sync();
+        check_bare_name(*state_, caller.user, request.text);
+        co_return {};
+      }));
   handlers_.push_back(rpc_.serve<HasLostNode>([this](Caller, HasLostNode request) -> Task<bool> {
     if (!state_->find_node(request.node)) co_return false;  // A client may not have other addresses dialled.
     if (rpc_.suspects(request.node)) co_return true;

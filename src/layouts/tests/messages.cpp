@@ -51,7 +51,8 @@ namespace millrace::layouts {
 void add_messages(Description& description) {
   description.add_messages<audit::ListSegments, audit::AppendEvents, audit::ReadSegment>();
   description.add_messages<catalog::CollectReceipts, catalog::OfferUpdate, catalog::FetchPiece>();
-  description.add_messages<catalog::ReadName, catalog::HasLostNode, catalog::AwaitDrops>();
+  description
+      .add_messages<catalog::ReadName, catalog::HasLostNode, catalog::AwaitDrops, catalog::CheckBareName>();
   description.add_messages<backup::SavePartition, backup::CheckRestored, backup::RestorePartition,
                            backup::NextStoreCall, backup::ReportBackup, backup::ListBackups>();
   description.add_messages<ClientEvent, partition::NoteRequest, partition::NoteCorrection,

@@ -2,6 +2,7 @@
 
 #include "base/finalized.h"
 #include "catalog/model/schemas.h"
+#include "catalog/model/search_path.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -57,16 +58,11 @@ QualifiedName name_in(const std::vector<std::string>& parts) {
 
 std::vector<std::string> session_path(const Environment& environment, bool implicit) {
   const std::shared_ptr<const catalog::State> state = environment.whole_catalog();
-  std::vector<std::string> path;
-  for (std::string& name : environment.settings.listed_schemas()) {
-    // Clients often call themselves millrace, and mean no schema by that.
-    if (name == "$user" && !catalog::is_system_schema(environment.user)) name = environment.user;
-    const auto schema = catalog::find(state->schemas, name);
-    const bool is_usable =
-        schema ? catalog::may_use(*state, environment.user, *schema)
-               : catalog::is_system_schema(name) || (name == kTemporarySchema && state->has_schemas());
-    if (is_usable && std::ranges::count(path, name) == 0) path.push_back(std::move(name));
-  }
+  std::vector<std::string> path = catalog::usable_schemas(
+      *state, environment.user, environment.settings.listed_schemas(),
+      [](const catalog::State& in, std::string_view name) {
+        return catalog::is_system_schema(name) || (name == kTemporarySchema && in.has_schemas());
+      });
   if (implicit && std::ranges::count(path, "pg_catalog") == 0) path.emplace(path.begin(), "pg_catalog");
   if (implicit && state->schemas.contains(kTemporarySchema) &&
       std::ranges::count(path, kTemporarySchema) == 0)

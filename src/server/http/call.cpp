@@ -7,6 +7,7 @@
 #include "audit/log.h"
 #include "catalog/model/names.h"
 #include "catalog/model/row_security.h"
+#include "catalog/model/search_path.h"
 #include "format/print.h"
 #include "server/access.h"
 #include "server/input_charge.h"
@@ -34,6 +35,7 @@ Task<std::shared_ptr<const catalog::State>> Call::catalog_for(Right right, std::
   const std::string key = key_named(*state, relation);
   if (!allows(catalog::find(state->tables, key)) && !allows(catalog::find(state->views, key)))
     or_throw(co_await services.catalog.sync());
+  check_bare_name(*services.catalog.state(), login.user, relation);
   co_return services.catalog.state();
 }
 
