@@ -141,7 +141,7 @@ Properties take_registry_options(SourceDef& source) {
   std::string user;
   std::string password;
   std::string rest;
-  static const RE2 kUrl(R"((https?://)(?:([^:/@]+):([^/]*)@)?([\w.\-\[\]:]+(?:/[\w.~%/\-]*?)??)/*)");
+  static const RE2 kUrl(R"((https?://)(?:([^:/@]+):([^/]*)@)?([\w.\-\[\]:]+(?:/[\w.~%/:\-]*?)??)/*)");
   if (!RE2::FullMatch(url, kUrl, &scheme, &user, &password, &rest))
     refuse("schema_registry must be one URL, such as 'https://HOST:PORT'");
   url = scheme + rest;

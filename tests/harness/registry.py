@@ -89,7 +89,7 @@ class Connection(BaseHTTPRequestHandler):
     server: Registry
 
     def answer(self) -> tuple[int, str]:
-        login, path = self.server.login, self.path.split("?")[0]
+        login, path = self.server.login, self.path.split("?")[0].removeprefix("/contexts/:.:")
         if login and self.headers["Authorization"] != f"Basic {base64.b64encode(login.encode()).decode()}":
             return 401, '{"error_code": 401, "message": "Unauthorized"}'
         if path == "/contexts":

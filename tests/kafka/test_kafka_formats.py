@@ -383,6 +383,19 @@ def test_values_keys_and_references_are_read_by_the_schemas_of_their_context(top
     assert rows(topic, 1) == [(7, 90)]
 
 
+def test_an_id_that_no_subject_places_waits_until_the_url_names_its_context(topic: Topic,
+                                                                            registry: Registry) -> None:
+    encode = registry.avro(record(meter="long", ts=MILLIS, kw="long"))
+    registry.register_in_context(json.dumps(record(kw="long", ts=MILLIS, meter="long")), "Reading", 1)
+    send(topic, encode({"meter": 7, "ts": START, "kw": 90}))
+    subscribe(topic, registry)
+    eventually(lambda: "/contexts/NAME" in str(topic.readers("error")))
+    assert topic.committed() < 1
+    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+    subscribe(topic, registry, schema_registry=f"http://{registry.address}/contexts/:.:")
+    assert rows(topic, 1) == [(7, 90)]
+
+
 def test_a_bad_avro_value_within_a_filtered_object_is_not_dropped(topic: Topic, registry: Registry) -> None:
     encode = registry.avro(record(meter="long", ts=MILLIS, site=record("Site", street="string")))
     good, bad = (encode({"meter": meter, "ts": START, "site": {"street": "Ring Nord"}}) for meter in (1, 2))

@@ -35,14 +35,12 @@ class Download {
   std::optional<std::string> add(const std::string& subject, uint32_t id) {
     const std::string path = fmt::format("/schemas/ids/{}", id);
     const std::string name = fmt::format("schema {}", id);
-    const std::string by_subject = "?subject=" + percent_encoded(subject);
     simdjson::dom::parser parser;
-    if (const auto answer = get(path + by_subject, parser)) {
-      const bool needs_context = (*answer)["references"].at(0).is_object();
-      return add(name, *answer, needs_context ? find_context(path + "/versions" + by_subject) : "");
-    }
+    std::optional<simdjson::dom::element> answer = get(path + "?subject=" + percent_encoded(subject), parser);
     // The subject is not named after the topic. The id is then one of the context that the URL names.
-    return get(path, parser).transform([&](simdjson::dom::element answer) { return add(name, answer, ""); });
+    if (!answer) answer = get(path, parser);
+    return answer.transform(
+        [&](simdjson::dom::element found) { return add(name, found, find_context(subject, id)); });
   }
 
   const std::vector<SchemaText>& texts() const { return texts_; }
@@ -74,17 +72,28 @@ class Download {
     return answer.value();
   }
 
-  // Only the list of a schema's subjects, which is at `path`, says in which context the registry found it.
-  std::string find_context(const std::string& path) const {
+  // Only the list of a schema's subjects says in which context the registry found it. Where no context has
+  // the subject, it gives the default one's schema of that id, which may be another's. So that is refused.
+  std::string find_context(const std::string& subject, uint32_t id) const {
+    if (access_.url.contains("/contexts/")) return "";
     simdjson::dom::parser parser;
     const HttpResponse contexts = request("/contexts");
     if (contexts.status == 404 ||
         (contexts.status == 200 &&
          parser.parse(std::string(contexts.body.view())).get_array().value().size() <= 1))
       return "";
-    const auto subjects = get(path + "&deleted=true", parser);
-    if (!subjects) throw Error(sqlstate::kUnavailable, "it answers 404 to {}", path);
-    return context_of(subjects->at(0)["subject"].get_string().value());
+    const std::string path =
+        fmt::format("/schemas/ids/{}/versions?subject={}&deleted=true", id, percent_encoded(subject));
+    if (const auto versions = get(path, parser)) {
+      for (const simdjson::dom::element version : versions->get_array()) {
+        const std::string_view listed = version["subject"];
+        if (context_of(listed) + subject == listed) return context_of(listed);
+      }
+    }
+    throw Error(sqlstate::kUnavailable,
+                "it may have several contexts, and none has schema {} under the subject {}; end its URL with "
+                "/contexts/NAME, or with /contexts/:.: for the default one",
+                id, subject);
   }
 
   // Adds one after those that it refers to, and gives its type.
