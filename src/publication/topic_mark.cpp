@@ -57,6 +57,12 @@ TopicMark TopicMark::of_used(std::string topic, bool is_log, Offsets now, Timest
   return mark;
 }
 
+TopicMark TopicMark::moved_to(std::string next_topic, bool next_is_log, Offsets now) const {
+  TopicMark mark = of_unused(std::move(next_topic), next_is_log, now);
+  mark.last_end = mark.lost_through = last_end;
+  return mark;
+}
+
 // librdkafka does not tell a topic's id. But neither retention nor compaction ever moves an end back.
 bool TopicMark::is_made_anew(Offsets now, uint64_t written) const {
   uint64_t growth = 0;
@@ -80,6 +86,13 @@ bool TopicMark::is_cut_after(Timestamp through, Offsets now) const {
     if (partitions[i].last_end > through && now[i].first > partitions[i].in_doubt_from) return true;
   }
   return false;
+}
+
+bool TopicMark::has_committed(Timestamp through) const {
+  return std::ranges::any_of(partitions, [&](const Partition& partition) {
+    return partition.last_end != kBeginningOfTime &&
+           (partition.last_end <= through ? partition.end : partition.in_doubt_from) > partition.begin;
+  });
 }
 
 void TopicMark::note_ends(Offsets now) {

@@ -41,6 +41,8 @@ struct TopicMark {
   static TopicMark of_unused(std::string topic, bool is_log, Offsets now);
   // For one that may have any, of the windows that end by `last_end`.
   static TopicMark of_used(std::string topic, bool is_log, Offsets now, Timestamp last_end);
+  // For another topic or mode, which has nothing of the windows that have been sent.
+  TopicMark moved_to(std::string next_topic, bool next_is_log, Offsets now) const;
 
   // `written` counts the messages since `end` was noted.
   bool is_made_anew(Offsets now, uint64_t written) const;
@@ -48,6 +50,8 @@ struct TopicMark {
   bool is_cut(Offsets now) const;
   // Whether Kafka may have deleted a message of a window that ends after `through`, which is the cursor's.
   bool is_cut_after(Timestamp through, Offsets now) const;
+  // Whether some message is sure to have been committed, and was not just about to be.
+  bool has_committed(Timestamp through) const;
 
   // No transaction is open.
   void note_ends(Offsets now);
@@ -61,7 +65,7 @@ struct TopicMark {
   bool is_log = false;  // Its mode is append. Only the first partition is used then.
   std::vector<Partition> partitions;
   Timestamp last_end = kBeginningOfTime;  // No later window has been sent.
-  // The windows that end by this were sent to an earlier topic of this name, or in another mode.
+  // The windows that end by this were sent to an earlier topic, or in another mode.
   Timestamp lost_through = kBeginningOfTime;
   std::string fault;  // What has made the topic unfit for good.
 

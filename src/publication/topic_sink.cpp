@@ -127,6 +127,7 @@ Task<std::set<Timestamp>> TopicSink::open(Timestamp through) {
   const Offsets offsets = co_await topic_->offsets();
   co_await choose_mode(offsets, through);
   co_await check_topic(offsets, 0);
+  const bool has_committed = mark_.has_committed(through);
   if (options_.mode == Mode::kUnstated) {
     mark_.note_unmarked(offsets, options_.closed_through, through);  // As a sender of 0.5.1 may have.
   } else {
@@ -136,6 +137,11 @@ Task<std::set<Timestamp>> TopicSink::open(Timestamp through) {
   std::set<Timestamp> later;
   if (!options_.has_sent) co_return later;
   recent_ = co_await read_back({.begin = through + 1us}, &later);
+  // Then all of it has been read. It is another topic of that name, though its offsets have not shown that.
+  if (has_committed && !has_met_own_message_) {
+    mark_.lost_through = mark_.last_end;
+    recent_.lost_through = std::max(recent_.lost_through, mark_.last_end);
+  }
   // The offsets are read again, since retention may have moved during the reading.
   if (!options_.may_be_behind && !mark_.is_cut_after(through, co_await topic_->offsets()))
     recent_.lost_through = mark_.lost_through;
@@ -160,14 +166,10 @@ Task<> TopicSink::choose_mode(const Offsets& offsets, Timestamp through) {
     const Timestamp last_end = is_old ? std::max(through, options_.closed_through) : through;
     mark_ = options_.has_sent ? TopicMark::of_used(options_.topic, is_log, offsets, last_end)
                               : TopicMark::of_unused(options_.topic, is_log, offsets);
-  } else if (mark_.topic != options_.topic) {
-    mark_ = TopicMark::of_unused(options_.topic, mark_.is_log, offsets);
   }
-  if (options_.mode == Mode::kAppend && !mark_.is_log) {
-    const Timestamp last_end = mark_.last_end;
-    mark_ = TopicMark::of_unused(options_.topic, true, offsets);
-    mark_.last_end = mark_.lost_through = last_end;
-  }
+  const bool is_log = mark_.is_log || options_.mode == Mode::kAppend;
+  if (mark_.topic != options_.topic || is_log != mark_.is_log)
+    mark_ = mark_.moved_to(options_.topic, is_log, offsets);
 }
 
 Task<> TopicSink::check_topic(const Offsets& offsets, uint64_t written) {
@@ -178,10 +180,8 @@ Task<> TopicSink::check_topic(const Offsets& offsets, uint64_t written) {
   if (is_made_anew) fault = "has been made anew";
   if (!fault.empty() && mark_.fault.empty()) {
     // The messages that are now aborted lengthen the topic, so the next sender might not see the fault.
-    const Timestamp last_end = mark_.last_end;
-    if (last_end == kBeginningOfTime || (is_made_anew && !needs_compaction())) {
-      mark_ = TopicMark::of_unused(options_.topic, mark_.is_log, offsets);
-      mark_.last_end = mark_.lost_through = last_end;
+    if (mark_.last_end == kBeginningOfTime || (is_made_anew && !needs_compaction())) {
+      mark_ = mark_.moved_to(options_.topic, mark_.is_log, offsets);
     } else {
       mark_.fault = fault;
     }
@@ -329,9 +329,8 @@ void TopicSink::disown(Known& known, TimeRange ends, const window::ViewPtr& view
   if (!mark_.is_log) {
     if (!options_.may_be_behind && progress_.vouch_for(ends)) return known.cleared.add(ends);
     throw Error(kWouldSkip,
-                "Kafka has deleted messages, perhaps of any window {}, so rows that leave those can get no "
-                "tombstones, "
-                "unless the publication is given mode = 'append'",
+                "Kafka has deleted messages, or an earlier topic has them, perhaps of any window {}, so rows "
+                "that leave those can get no tombstones, unless the publication is given mode = 'append'",
                 window::kUsableTime.contains(known.lost_through)
                     ? "through " + format::to_rfc3339(micros(known.lost_through))
                     : "that was sent");
@@ -447,6 +446,7 @@ Task<TopicSink::Reading> TopicSink::read_once(TopicReader& reader, const Offsets
             return recall(*sent, std::move(messages), id, is_log);
           });
       reading.digest += digest;
+      has_met_own_message_ |= !seen.empty() || !cleared.empty();
       known.cleared.merge(cleared);
       if (cleared.empty()) index_.note(partition, stretch, seen);
       if (found != nullptr) found->insert(seen.lower_bound(ends.begin), seen.lower_bound(ends.end));
@@ -471,7 +471,9 @@ Task<int64_t> TopicSink::find_start(TopicReader& reader, int32_t partition, Topi
       const std::optional<Origin> origin = Origin::parse(stored.origin, origin_id());
       return origin && origin->last_end < end;
     };
-    if (std::ranges::any_of(fetched.messages, is_before)) co_return offsets.end - back;
+    if (std::ranges::none_of(fetched.messages, is_before)) continue;
+    has_met_own_message_ = true;
+    co_return offsets.end - back;
   }
   co_return offsets.first;
 }

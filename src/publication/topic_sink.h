@@ -106,6 +106,7 @@ class TopicSink final : public Sink {
   std::optional<Instant> policy_checked_at_;
   Duration tombstones_kept_for_{};      // As of then.
   bool has_unchecked_reading_ = false;  // It may have been of a topic that was made anew.
+  bool has_met_own_message_ = false;
   std::vector<MessageRun> unwritten_;
   size_t unwritten_bytes_ = 0;
   uint64_t uncommitted_ = 0;

@@ -114,6 +114,12 @@ class TransactionalBroker(ChangingBroker):
             for number in range(len(self.topics[topic])):
                 self._logs[topic, number].first = before or self._stable_end((topic, number))
 
+    def lengthen(self, topic: str, offsets: int) -> None:
+        """As another producer's transactions would."""
+        with self._changed:
+            for number in [*range(len(self.topics[topic]))] * offsets:
+                self._append((topic, number), marker(Producer(999, 0), commits=True))
+
     def count_batches(self) -> int:
         return sum(len(log.batches) for log in self._logs.values())
 

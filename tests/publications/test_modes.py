@@ -157,6 +157,27 @@ def test_upsert_waits_for_a_compacted_topic_and_watches_it_while_idle(shared_clu
     alarms.node.sql(f"DROP TABLE {alarms.table} CASCADE")
 
 
+@pytest.mark.parametrize("mode", ["append", "upsert"])
+@pytest.mark.parametrize("topic", ["u", "t"])
+def test_a_row_that_went_to_an_earlier_topic_is_taken_back_or_stops_it(
+        cluster: Cluster, destinations: Destinations, mode: str, topic: str) -> None:
+    """One of the same name is made anew, and others' messages make it longer than it was."""
+    alarms, broker = Alarms(cluster[0]), destinations.broker
+    alarms.publish(f"{destinations.kafka}, mode = '{mode}'")
+    for end in 10, 20, 30:
+        alarms.close_window(end, {1: 10, 2: 10})
+        eventually(lambda: alarms.status(f"sent_through = '{at(end)}'"))
+    alarms.disable()
+    broker.create_topic(topic, 2)
+    broker.lengthen(topic, 20)
+    alarms.alter(f"topic = '{topic}'")
+    alarms.delete_unseen(cluster, meter=1, seconds=5)
+    if mode == "upsert":
+        alarms.await_stop("earlier topic")
+        alarms.alter("mode = 'append'")
+    destinations.await_copy(alarms, 5)
+
+
 def test_a_refused_message_is_not_taken_for_a_new_topic(shared_cluster: Cluster,
                                                         destinations: Destinations) -> None:
     alarms, broker = Alarms(shared_cluster[0]), destinations.broker
