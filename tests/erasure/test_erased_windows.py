@@ -213,3 +213,24 @@ def test_the_time_that_a_refusal_advises_erases_a_sliding_rollup_by_a_dimensions
     assert advised == f"{at(720)[:19]}Z"
     node.sql(erase % advised)
     assert node.sql("SELECT DISTINCT id FROM sliding") == [(2,)]
+
+
+def test_a_final_from_the_records_has_all_of_a_keys_erasure_or_none(cluster: Cluster) -> None:
+    """The subscriber stalls, since its history is more than the buffers on the way hold."""
+    minutes = 2880
+    with cluster[0].connect() as reader:
+        reader.execute(f"""
+            CREATE TABLE t (m int, ts timestamptz, PRIMARY KEY (m, ts))
+              WITH (event_time = ts, partitions = 2);
+            INSERT INTO t SELECT m, timestamptz '2025-01-01Z' + g * interval '1 minute'
+            FROM generate_series(1, 200) m, generate_series(0, {minutes - 1}) g""".encode())
+        reader.execute("CALL seal('t', '2025-01-03Z')")
+        reader.execute("""CREATE MATERIALIZED VIEW v AS SELECT window_end, m, count(*) AS n
+                          FROM HOP(t, ts, '1 minute', '1 hour') GROUP BY 1, 2""")
+        reader.execute("""DECLARE news CURSOR FOR SELECT m, n, window_end = '2025-01-03Z'
+                          FROM subscribe('v', emit => 'final', since => '2025-01-01 01:00Z')""")
+        rows = reader.execute("FETCH news").fetchall()
+        cluster[0].sql("DELETE FROM t WHERE m = 1")
+        while not any(is_last for *_, is_last in rows[-200:]):
+            rows += reader.execute("FETCH 200 FROM news").fetchall()
+    assert {n for m, n, _ in rows if m == 1} == {60}

@@ -388,7 +388,9 @@ Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const p
   std::optional<std::vector<PackedPane>> panes =
       co_await pull_part(unrolled_->layers(some), marks, is_pinned);
   if (!panes) co_return std::nullopt;
-  if (pulled_stamp_.has_several_versions()) {
+  if (pulled_stamp_.has_several_versions() ||
+      (pulled_stamp_.is_mixed && !is_pinned &&
+       co_await may_have_lost_records(view_->windows.covered_by(some), marks.restatements_done()))) {
     if (is_pinned) throw changed_during_read();
     panes.reset();
     co_return co_await sweep_unrolled(some, marks, true);
@@ -632,7 +634,8 @@ bool Recomputation::has_pinned_slices() const {
          (!set_->dimensions.empty() || set_->can_regroup(*context_.router.table(view_->table())));
 }
 
-// Makes the store hold just the panes of `needed`. False if they join several states of a dimension.
+// Makes the store hold just the panes of `needed`. False if they join several states of a dimension, or
+// only some of them have an erasure, a deletion or a correction.
 Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& marks, bool is_repeated) {
   held_ = intersection(held_, needed);
   if (is_empty(held_)) held_ = {needed.begin, needed.begin};
@@ -655,6 +658,14 @@ Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& ma
       continue;
     }
     if (!source_ && pulled_stamp_.has_several_versions()) co_return false;
+    if (is_empty(held_)) held_restated_ = marks.restatements_done();
+    const bool are_of_one_moment =
+        !pulled_stamp_.is_mixed && (is_empty(held_) || have_same_counts(held_positions_, pulled_positions_));
+    if (!source_ && !is_repeated && !are_of_one_moment &&
+        co_await may_have_lost_records(hull(held_, part), held_restated_))
+      co_return false;
+    held_positions_ = pulled_positions_;
+    held_restated_ = marks.restatements_done();
     if (source_ || is_empty(held_)) {
       held_stamp_ = pulled_stamp_;
     } else {
@@ -683,6 +694,17 @@ Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& ma
     if (seat_.is_excessive()) throw too_large(*view_);
   }
   co_return true;
+}
+
+// By a change after that restatement. A record that is only added does not count, since it could have come
+// at any moment.
+Task<bool> Recomputation::may_have_lost_records(TimeRange time, uint32_t restated) {
+  const Survey found =
+      co_await survey_changes(context_, view_->table(), {}, restated, kPatience, kBeginningOfTime, missing_);
+  co_return found.missing != missing_ ||
+      std::ranges::any_of(found.changes, [&](const partition::Change& change) {
+        return change.removes && change.dimension == 0 && change.times.overlaps(time);
+      });
 }
 
 // The panes of all the layers, or nothing if they are too much. Pinned parts are all of the moment of the
@@ -716,10 +738,13 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(std::vecto
     throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
   std::vector<PackedPane> panes;
   pulled_stamp_ = pulled.sets[0].changes.stamp;
+  pulled_positions_ = pulled.sets[0].changes.positions;
   for (PanesFound& found : pulled.sets) {
     if (found.error) throw Error(*found.error);
     if (found.is_too_much) co_return std::nullopt;
-    // The steps of a convoy can have given the layers different states of a dimension.
+    // The steps of a convoy can have given the layers different states of the records or of a dimension.
+    pulled_stamp_.is_mixed |=
+        found.changes.stamp.is_mixed || !have_same_counts(found.changes.positions, pulled_positions_);
     if (found.changes.stamp.has_several_versions() || found.changes.stamp.any_time != pulled_stamp_.any_time)
       pulled_stamp_.versions = DimensionStamp::kSeveralVersions;
     std::ranges::move(found.panes, std::back_inserter(panes));

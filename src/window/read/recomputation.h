@@ -97,6 +97,7 @@ class Recomputation {
   Chunk finished(Chunk chunk, TimeRange ends, TimeRange some, const partition::ClockState& marks) const;
   bool has_pinned_slices() const;
   Task<bool> load(TimeRange needed, const partition::ClockState& marks, bool is_repeated);
+  Task<bool> may_have_lost_records(TimeRange time, uint32_t restated);
   void hold(size_t bytes);
   Task<> give_way(Duration span);
   size_t small_chunk_bytes() const;
@@ -117,6 +118,9 @@ class Recomputation {
   TimeRange held_{kEndOfTime, kEndOfTime};
   DimensionStamp held_stamp_;
   DimensionStamp pulled_stamp_;  // Of the last part.
+  ChangePositions held_positions_;
+  ChangePositions pulled_positions_;  // Likewise.
+  uint32_t held_restated_ = 0;        // The held panes have every change through this restatement.
   Timestamp watermark_ = kBeginningOfTime;
   uint32_t last_loss_ = 0;  // That the panes come after.
   std::vector<partition::PartitionId> missing_;

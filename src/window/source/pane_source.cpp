@@ -154,7 +154,7 @@ Task<> PaneSource::answer_reader(const PullPanes& request, std::span<const Known
     found.is_too_much = pass.is_too_much;
     found.error = pass.error;
     found.is_slow = pass.is_too_much && pass.is_slow;
-    if (terms.sliced_read != 0) found.changes.positions = positions_of(views);
+    found.changes.positions = positions_of(views);
     if (pass.is_too_much) continue;
     const Shard part = request.sets[i].part.value_or(terms.shard);
     for (SplitPane& pane : pass.panes) found.panes.push_back(std::move(pane.at(part.index)));

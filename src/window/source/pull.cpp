@@ -303,6 +303,12 @@ std::vector<Address> gatherers_of(partition::Router& router, const partition::Ta
   return gatherers;
 }
 
+bool have_same_counts(const ChangePositions& one, const ChangePositions& other) {
+  return std::ranges::equal(one, other, [](const auto& a, const auto& b) {
+    return a.first == b.first && a.second.count == b.second.count;
+  });
+}
+
 size_t bytes_of(std::span<const PanesFound> sets) {
   size_t bytes = 0;
   for (const PanesFound& found : sets) bytes += found.bytes();

@@ -57,6 +57,9 @@ size_t bytes_of(std::span<const PanesFound> sets);
 // Gives up the largest sets until the rest fit in one message.
 void fit_in_message(std::span<PanesFound> sets);
 
+// Whether no partition has had a change between the two.
+bool have_same_counts(const ChangePositions& one, const ChangePositions& other);
+
 // Both lists are in order.
 std::vector<partition::PartitionId> without(std::span<const partition::PartitionId> partitions,
                                             std::span<const partition::PartitionId> left_out);

@@ -97,7 +97,10 @@ struct ReadQueue::Waiting {
       if (request.sets[i].range.begin < left.begin) {
         if (!stamp.continues(all.changes.stamp)) return false;
         stamp.before_begin = all.changes.stamp.before_begin;
+        stamp.is_mixed =
+            all.changes.stamp.is_mixed || !have_same_counts(all.changes.positions, more.changes.positions);
       }
+      all.changes.positions = more.changes.positions;
       all.changes.stamp = stamp;
       all.processor_time += more.processor_time;
       std::ranges::copy(more.panes, std::back_inserter(all.panes));
