@@ -4,6 +4,7 @@ from pathlib import Path
 
 from harness.browser import Page, open_browser
 from harness.cluster import Cluster, eventually
+from harness.meters import StrictMeters, reading
 from harness.staff import Staff
 
 TOOLTIP = """return Chart.getChart(document.querySelector('#chart canvas'))
@@ -30,3 +31,33 @@ def test_pauses_roundings_and_revocations_are_told(cluster: Cluster, tmp_path: P
 
         staff.run("REVOKE SELECT ON total FROM ann")
         page.shows("#change", "View total is gone, or you may no longer read it.")
+
+
+def test_the_editor_writes_only_under_run_and_shares_no_secret(cluster: Cluster, tmp_path: Path) -> None:
+    cluster[0].sql("CREATE TABLE counts AS SELECT 14 AS n")
+    with open_browser(tmp_path) as browser:
+        page = Page(browser)
+        browser.get(cluster[0].url)
+        page.shows("#health", "nodes up")
+        for text, outcome in [
+                ("UPDATE counts SET n = n * 10; TABLE counts", "A download runs no writes"),
+                ("SELECT 1,\n,", "(line 2, column 1)"),
+                ("SELECT 1 / (300000 - g), md5(g::text) FROM generate_series(1, 400000) g",
+                 "The file broke off")]:
+            page.search(text, "#sql")
+            page.press("#download")
+            page.shows("#outcome", outcome)
+        assert cluster[0].sql("TABLE counts") == [(14,)]
+        page.run_sql("COPY counts TO STDOUT (FORMAT parquet)")
+        page.shows("#outcome", "Use Download")
+
+        eventually(lambda: "sql=COPY" in browser.current_url)
+        page.search("CREATE PUBLICATION p FOR TABLE v WITH (url = 'https://ann:hushed@pager')", "#sql")
+        eventually(lambda: "sql=" not in browser.current_url)
+
+
+def test_a_feed_is_said_to_hold_the_watermark_and_not_the_finals(cluster: Cluster, tmp_path: Path) -> None:
+    StrictMeters(cluster[0]).save(reading(1, 1), feed="north")
+    with open_browser(tmp_path) as browser:
+        browser.get(cluster[0].url)
+        Page(browser).shows("#progress", "waiting for feed north · final through")

@@ -58,20 +58,36 @@ export async function get(path) {
   return reply;
 }
 
+const PARQUET = 'application/vnd.apache.parquet';
+const isParquet = (response) => response.headers.get('Content-Type') === PARQUET;
+
 // The reply is one line. Reading no further finds the error that ends a broken stream.
 export async function sql(text, signal, parameters = {}) {
   const response = await request(`v1/sql?${new URLSearchParams(parameters)}`, {method: 'POST', body: text, signal});
+  if (isParquet(response)) {
+    await response.body.cancel();
+    throw new Refusal({error: {message: 'The last statement gives a Parquet file. Use Download for that.'}});
+  }
   const {value: reply} = await linesOf(response).next();
   if (reply.error) throw new Refusal(reply);
   return reply;
 }
 
-const PARQUET = 'application/vnd.apache.parquet';
+const NO_WRITES = ['SET default_transaction_read_only = on;', 'SET transaction_read_only = on;'];
 
-// The last statement's rows as a file. One without rows gives what sql() does.
+// The last statement's rows as a file. One without rows gives what sql() does. Every write is refused.
 export async function parquet(text, signal) {
-  const response = await request('v1/sql', {method: 'POST', body: text, headers: {Accept: PARQUET}, signal});
-  return response.headers.get('Content-Type') === PARQUET ? {file: await response.blob()} : parse(await response.text());
+  const start = NO_WRITES.join('');
+  const options = {method: 'POST', body: start + text, headers: {Accept: PARQUET}, signal};
+  const response = await request('v1/sql', options).catch((error) => {
+    error.completed?.splice(0, NO_WRITES.length);
+    if (error.position) error.position -= start.length;
+    throw error;
+  });
+  if (!isParquet(response)) return parse(await response.text());
+  // A file has no place for an error, so the node breaks it off.
+  const message = 'The file broke off, since the query failed or the connection was lost. Nothing was saved.';
+  return {file: await response.blob().catch(() => { throw new Refusal({error: {message}}); })};
 }
 
 // Rows as objects.

@@ -8,6 +8,9 @@ const ROWS_SHOWN = 1000;
 const CELLS_SHOWN = 30000; // More would freeze the page.
 const DOWNLOAD_MILLIS = 60000; // For the browser to begin saving a file.
 const BOUNCE_MILLIS = 500;
+const READ_ONLY = '25006';
+// An address is shared, and ends up in the browser's history. These are all the places for a secret.
+const MAY_HAVE_SECRET = /password|connection|secret|\b(publication|subscription|system)\b|:\/\//i;
 const WHAT_STAYS = 'Records that had been written stay in their tables, and so does what was committed. Other changes are undone.';
 
 let running = null;
@@ -41,7 +44,10 @@ async function showRows(text, signal) {
 }
 
 async function download(text, signal) {
-  const {file, warnings = [], command} = await parquet(text, signal);
+  const {file, warnings = [], command} = await parquet(text, signal).catch((error) => {
+    if (error.code !== READ_ONLY) throw error;
+    throw new Refusal({error: {message: 'A download runs no writes. Select just the query, and download that.'}});
+  });
   if (!file) return {done: `${command}, which has no rows to save,`, warnings};
   const href = URL.createObjectURL(file);
   element('a', {href, download: 'rows.parquet'}).click();
@@ -72,8 +78,7 @@ async function run(action) {
 }
 
 $('#sql').value = recall('sql') ?? $('#sql').value;
-// An address ends up in the browser's history, where no password belongs.
-$('#sql').oninput = ({target: {value}}) => remember('sql', /password|connection/i.test(value) ? '' : value);
+$('#sql').oninput = ({target: {value}}) => remember('sql', MAY_HAVE_SECRET.test(value) ? '' : value);
 // A statement can end within a double click, or while a key is held, and must not run again for that.
 for (const [button, action] of [[$('#run'), showRows], [$('#download'), download]]) {
   button.onclick = ({detail: clicks}) => {

@@ -188,8 +188,10 @@ const listener = {
   changed: redraw,
   progressed({watermark, final_through: through, waiting_for: waiting}) {
     $('#results').classList.remove('stale');
-    note($('#progress'), `Watermark ${time(watermark)} · final through ${time(through)}${
-      waiting.length ? ` · waiting for ${waiting.slice(0, 5).join(', ')}` : ''}`);
+    // A feed holds back the watermark, and so is not why a view's finals trail that.
+    const [feeds, others] = [true, false].map((wanted) => waiting.filter((cause) => cause.startsWith('feed ') === wanted));
+    const waits = (causes) => (causes.length ? `, waiting for ${causes.slice(0, 5).join(', ')}` : '');
+    note($('#progress'), `Watermark ${time(watermark)}${waits(feeds)} · final through ${time(through)}${waits(others)}`);
   },
   failed(error) {
     $('#results').classList.add('stale');
