@@ -1,5 +1,6 @@
 """A client keeps a copy of what a query over subscribe() selects, by the rules of the manual."""
 
+import random
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -116,14 +117,61 @@ def test_a_condition_that_could_hide_such_a_row_is_refused(meters: Meters, emit:
                                   "SELECT {columns} FROM {source} LIMIT 9",
                                   "(SELECT {columns} FROM {source} LIMIT 9) UNION ALL "
                                   "(SELECT {columns} FROM {source} LIMIT 0)"])
-def test_behind_these_a_condition_on_the_rows_needs_finals(meters: Meters, rows: str) -> None:
+@pytest.mark.parametrize("emit", ["changes", "final"])
+def test_behind_these_a_condition_on_the_rows_is_refused(meters: Meters, rows: str, emit: str) -> None:
     # Even one on a key would drop the row that tells of an emptied window.
     for condition in ("WHERE kw > 100", "WHERE meter = 2", "JOIN {limits} USING (meter)"):
         with (pytest.raises(psycopg.errors.FeatureNotSupported, match="stops passing"),
-              follow(meters, "changes", f"SELECT * FROM ({rows}) s {condition}")):
+              follow(meters, emit, f"SELECT * FROM ({rows}) s {condition}")):
             pass
-    with follow(meters, "final", f"SELECT * FROM ({rows}) s WHERE meter = 2") as copy:
-        assert copy.fetch()[2] == 300
+
+
+# Each keeps the first two meters, and so drops the last row of the last window.
+KEEPING = ["JOIN {limits} USING (meter)", "WHERE meter IN (SELECT meter FROM {limits})",
+           "WHERE meter NOT IN (SELECT meter + 2 FROM {limits})", "WHERE meter < 3 OR removed",
+           "WHERE EXISTS (SELECT FROM {limits} l WHERE l.meter = s.meter)",
+           "WHERE (SELECT count(*) FROM {limits} l WHERE l.meter >= s.meter) > 0",
+           "LEFT JOIN {limits} USING (meter) WHERE most > 0",
+           "WHERE meter <= (SELECT max(meter) FROM {limits})",
+           "JOIN {limits} USING (meter), jsonb_array_elements('[1, 2, 3]') e",
+           ", jsonb_array_elements(CASE WHEN meter < 3 THEN '[1, 2]' ELSE '[]' END::jsonb) e"]
+
+
+@pytest.mark.parametrize("form", KEEPING)
+def test_whoever_resumes_from_each_cursor_has_the_query_over_the_view(meters: Meters, form: str) -> None:
+    draw, form = random.Random(form), form.format(limits=f"{meters.table}_limits")
+    start, copy = f"since => '{at(0)}'", dict[Any, list[Any]]()
+
+    def read_one_window() -> str:
+        """Gives its cursor. Nothing comes twice, and no row of the window after that."""
+        with meters.node.connect() as connection:
+            connection.execute(f"""SET statement_timeout = '60s'; DECLARE news CURSOR FOR
+                SELECT window_end, window_status, removed, cursor, meter, kw
+                FROM subscribe({meters.view}, emit => 'final', {start}) s {form}""".encode())
+            rows = connection.execute("FETCH news").fetchall()
+            while rows[-1][3] is None:
+                rows += connection.execute("FETCH news").fetchall()
+        [(end, status)] = {row[:2] for row in rows}
+        assert status == "restated" or end not in copy
+        copy[end] = sorted(row[4:] for row in rows if not row[2])
+        return str(rows[-1][3])
+
+    for step in range(4):
+        wanted = meters.node.sql(f"""SELECT window_end, meter, kw
+            FROM (SELECT *, false AS removed FROM {meters.view}) s {form} ORDER BY 1, 2""")
+        while [(end, *row) for end in sorted(copy) for row in copy[end]] != wanted:
+            start = f"after => '{read_one_window()}'"
+        if step == 1:
+            meters.node.sql(f"DELETE FROM {meters.table} WHERE meter < 3 AND ts > '{at(20)}'")
+        else:
+            meters.save(reading(draw.randint(1, 2), 35 + 10 * step, draw.randrange(99)),
+                        reading(3, 35 + 10 * step), progress=at(40 + 10 * step))
+
+
+def test_a_condition_on_the_cursor_sees_it_where_a_join_has_left_it(meters: Meters) -> None:
+    query = "SELECT {columns} FROM {source} JOIN {limits} USING (meter) WHERE cursor IS NOT NULL AND most > 0"
+    with follow(meters, "final", query) as copy:
+        assert [copy.fetch()[2] for _ in range(2)] == [300, 400]
 
 
 def test_behind_a_limit_the_messages_can_be_chosen_or_summed(meters: Meters) -> None:

@@ -18,7 +18,7 @@ namespace {
 // Refuses whatever would wait for the end of a subscription, and gives each its filter.
 void check_subscriptions(Plan& plan, bool is_outermost) {
   for_each_subplan(plan, [](Plan& inner) { check_subscriptions(inner, false); });
-  if (std::holds_alternative<Append>(plan.source)) check_filters_over_union(plan);
+  if (std::holds_alternative<Append>(plan.source)) check_filters_over_union(plan, is_outermost);
   const auto* source = std::get_if<Opaque>(&plan.source);
   if (!source || !source->endless) return;
   bool ends = false;
@@ -30,7 +30,7 @@ void check_subscriptions(Plan& plan, bool is_outermost) {
   }
   refuse_if(!ends && !is_outermost,
             "subscribe() in a subquery, a set operation or a join with a stream table");
-  filter_subscription(plan);
+  filter_subscription(plan, is_outermost);
 }
 
 }  // namespace
@@ -119,7 +119,7 @@ Query bind_query(Binder& binder, const Node& select) {
   refuse_if(!is(&select, PG_QUERY__NODE__NODE_SELECT_STMT), "anything but SELECT here");
   Query query = bind_select(binder, nullptr, *select.select_stmt).close();
   binder.infer_parameters(query.plan);
-  check_printed_arrays(query.plan);
+  check_printed_arrays(query.plan, *binder.environment.catalog);
   if (binder.subscribes) check_subscriptions(query.plan, true);
   if (!binder.defines_materialized_view) read_rows_directly(binder, query.plan);
   return query;
@@ -155,7 +155,7 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
     whole.values[columns[i]] = expr::assign(std::move(rows.values[i]), defaults[i].type, storing);
   rows.plan.add(std::move(whole));
   binder.infer_parameters(rows.plan);
-  check_printed_arrays(rows.plan);
+  check_printed_arrays(rows.plan, *binder.environment.catalog);
   if (binder.subscribes) check_subscriptions(rows.plan, false);
   return std::move(rows.plan);
 }

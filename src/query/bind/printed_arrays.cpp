@@ -2,9 +2,11 @@
 
 #include <ranges>
 
+#include "expr/resolve.h"
 #include "expr/rewrite.h"
 #include "query/parse/errors.h"
 #include "query/plan/origins.h"
+#include "window/definition/plan.h"
 
 namespace millrace::query {
 namespace {
@@ -13,6 +15,35 @@ bool makes_array(const Expr& value) {
   bool found = false;
   expr::for_each_node(value, [&](const Expr& node) { found |= node.is_call("array of"); });
   return found;
+}
+
+// The places of the columns that hold such a text.
+std::set<uint32_t> arrays_of(const catalog::State& state, const catalog::ViewDef& view) {
+  if (std::ranges::count(view.columns, expr::kText, &Field::type) == 0) return {};
+  const catalog::Views::Ptr source = state.views.find(view.source);
+  const std::set<uint32_t> of_source = source ? arrays_of(state, *source) : std::set<uint32_t>();
+  const auto shows_any = [](const Expr& value, const std::set<uint32_t>& columns) {
+    return value.type == expr::kText && std::ranges::any_of(expr::columns_used(value), [&](uint32_t column) {
+             return columns.contains(column);
+           });
+  };
+  const window::ViewPlan plan = window::parse_plan(view.plan);
+  std::set<uint32_t> keys;
+  for (uint32_t key = 0; key < plan.keys.size(); ++key) {
+    if (shows_any(plan.keys[key], of_source)) keys.insert(window::ViewPlan::kFirstKey + key);
+  }
+  std::set<uint32_t> arrays;
+  for (uint32_t column = 0; column < view.columns.size(); ++column) {
+    if (makes_array(plan.outputs[column]) || shows_any(plan.outputs[column], keys)) arrays.insert(column);
+  }
+  return arrays;
+}
+
+// Has the plan make those columns itself, so that they can be traced as any other. It cannot run then.
+void mark_arrays(Plan& plan, const std::set<uint32_t>& arrays) {
+  Project marked{Plan(plan.source, plan.source_columns).columns()};
+  for (const uint32_t column : arrays) marked.values[column] = expr::make_call("array of", expr::kText, {});
+  plan.ops.emplace(plan.ops.begin(), std::move(marked));
 }
 
 // The texts that the operator would treat otherwise if they were arrays.
@@ -64,12 +95,20 @@ void check_operators(Plan& plan) {
 
 }  // namespace
 
-void check_printed_arrays(Plan& plan) {
+void check_printed_arrays(Plan& plan, const catalog::State& state) {
+  const auto stored_arrays = [&](const Plan& each) {
+    const auto* scan = std::get_if<ViewScan>(&each.source);
+    return scan ? arrays_of(state, *scan->view) : std::set<uint32_t>();
+  };
   bool has_array = false;
   for_each_source(plan, [&](Plan& each) {
+    has_array |= !stored_arrays(each).empty();
     for (Op& op : each.ops) for_each_expr(op, [&](const Expr& value) { has_array |= makes_array(value); });
   });
-  if (has_array) for_each_source(plan, check_operators);
+  if (!has_array) return;
+  Plan marked = plan;
+  for_each_source(marked, [&](Plan& each) { mark_arrays(each, stored_arrays(each)); });
+  for_each_source(marked, check_operators);
 }
 
 }  // namespace millrace::query

@@ -6,7 +6,8 @@
 
 namespace millrace::query {
 
-// Refuses a plan that would sort such a text, aggregate it, or put it into jsonb.
-void check_printed_arrays(Plan& plan);
+// Refuses a plan that would sort such a text, aggregate it, or put it into jsonb. That goes for the
+// columns of the catalog's materialized views too.
+void check_printed_arrays(Plan& plan, const catalog::State& state);
 
 }  // namespace millrace::query

@@ -8,6 +8,16 @@ namespace {
 
 constexpr std::string_view kInvalidRecursion = "42P19";
 
+// Whether its plan has the mentions of a name where its text has them, which is where PostgreSQL judges them.
+bool is_plain_select(const ProtobufCMessage& tree) {
+  bool is_plain = tree.descriptor != &pg_query__with_clause__descriptor &&
+                  tree.descriptor != &pg_query__range_subselect__descriptor;
+  if (tree.descriptor == &pg_query__select_stmt__descriptor)
+    is_plain = reinterpret_cast<const PgQuery__SelectStmt&>(tree).larg == nullptr;
+  for_each_child(tree, [&](const ProtobufCMessage& child) { is_plain = is_plain && is_plain_select(child); });
+  return is_plain;
+}
+
 // Counts a step's mentions of the latest rows. Each of those rows must make its share of the next ones by
 // itself, so it refuses the places that PostgreSQL does.
 class Mentions {
@@ -132,11 +142,16 @@ Query bind_recursive(Level& level, const PgQuery__CommonTableExpr& named) {
   check_types(name, start.columns(), next.values);
   binder.interval_ends.note_aliases(start.names, next.names);
   Plan step = std::move(next).close(types, level.context()).plan;
-  const size_t count = mentions.in(step);
-  refuse_if(count == 0, "a WITH query that hides the name of a recursive one around it");
-  if (count > 1)
-    throw Error(kInvalidRecursion, "recursive reference to query \"{}\" must not appear more than once",
-                name);
+  try {
+    const size_t count = mentions.in(step);
+    refuse_if(count == 0, "a WITH query that hides the name of a recursive one around it");
+    if (count > 1)
+      throw Error(kInvalidRecursion, "recursive reference to query \"{}\" must not appear more than once",
+                  name);
+  } catch (const Error& error) {
+    if (!error.is(kInvalidRecursion) || is_plain_select(select.rarg->base)) throw;
+    throw Error(sqlstate::kUnsupported, "this form of recursion is not supported: {}", error.message());
+  }
   const Schema columns = start.columns();
   return {Plan(Recursion{latest.number, name, std::move(start.plan), std::move(step), !select.all}, columns),
           std::move(start.names)};

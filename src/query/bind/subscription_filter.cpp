@@ -41,6 +41,11 @@ bool gathers(const Op& op) {
          std::holds_alternative<Window>(op);
 }
 
+bool joins_records(const Op& op) {
+  const auto* join = std::get_if<Join>(&op);
+  return join != nullptr && !tables_read(*join->right).empty();
+}
+
 bool may_drop_rows(const Op& op) {
   if (const auto* join = std::get_if<Join>(&op)) return !join->keeps_unmatched_left();
   if (const auto* unnest = std::get_if<Unnest>(&op)) return !unnest->keeps_empty;
@@ -50,16 +55,33 @@ bool may_drop_rows(const Op& op) {
 Error hidden_removal() {
   return {sqlstate::kUnsupported,
           "subscribe() could not tell of a row that stops passing this condition, which combines the view's "
-          "aggregates with other values, or tests its columns behind LIMIT, OFFSET, DISTINCT or UNION; use "
-          "emit => 'final', or put the condition next to subscribe() or in a view"};
+          "aggregates with other values; use emit => 'final', or put the condition in a view"};
 }
 
-bool takes_rows_back(Plan& plan) {
+Error hidden_notice() {
+  return {
+      sqlstate::kUnsupported,
+      "subscribe() could not tell of a row that stops passing this condition, which tests its columns behind "
+      "LIMIT, OFFSET, DISTINCT or UNION; put the condition next to subscribe()"};
+}
+
+// Whether the rows of the subscription in a plan become a table once a LIMIT has ended them. Finals also do
+// where they go into another query, or meet records.
+bool becomes_table(Plan& plan, const SubscriptionSource& source, bool is_outermost) {
+  return std::ranges::any_of(plan.ops, gathers) ||
+         (source.request.emit == window::Emit::kFinal &&
+          (!is_outermost || std::ranges::any_of(plan.ops, joins_records)));
+}
+
+bool takes_rows_back(Plan& plan, bool is_outermost) {
   if (std::ranges::any_of(plan.ops, gathers)) return false;
-  if (const auto* append = std::get_if<Append>(&plan.source))
-    return std::ranges::any_of(append->inputs, [](const Subplan& input) { return takes_rows_back(*input); });
+  if (const auto* append = std::get_if<Append>(&plan.source)) {
+    is_outermost &= std::ranges::none_of(plan.ops, joins_records);
+    return std::ranges::any_of(append->inputs,
+                               [&](const Subplan& input) { return takes_rows_back(*input, is_outermost); });
+  }
   const SubscriptionSource* source = SubscriptionSource::of(plan);
-  return source != nullptr && source->request.emit != window::Emit::kFinal;
+  return source != nullptr && !becomes_table(plan, *source, is_outermost);
 }
 
 class Conditions {
@@ -99,6 +121,7 @@ class Conditions {
         column.value.reset();
         column.varies |= column.is_of_rows;
       }
+      is_past_notices_ = true;
       return;
     }
     bool drops_rows = may_drop_rows(op) || std::holds_alternative<Hop>(op);
@@ -112,6 +135,7 @@ class Conditions {
       added.varies |= uses(value, &Origin::varies);
       added.is_of_rows |= uses(value, &Origin::is_of_rows);
     });
+    if (drops_rows && added.varies && is_past_notices_) throw hidden_notice();
     if (drops_rows && added.varies && source_.request.emit != window::Emit::kFinal) throw hidden_removal();
     source_.drops_rows |= drops_rows;
     columns_.resize(width, added);
@@ -206,19 +230,19 @@ class Conditions {
   window::ViewPlan view_;
   std::vector<Origin> columns_;
   std::set<uint32_t> fixed_parameters_;
+  bool is_past_notices_ = false;
 };
 
 }  // namespace
 
-void filter_subscription(Plan& plan) {
+void filter_subscription(Plan& plan, bool is_outermost) {
   SubscriptionSource& source = *SubscriptionSource::of(plan);
   Conditions conditions(plan, source);
   std::vector<Type> types = types_of(plan.source_columns);
   std::erase_if(plan.ops, keeps_all_rows);
-  const bool becomes_table =
-      std::ranges::any_of(plan.ops, gathers) || source.request.emit == window::Emit::kFinal;
+  const bool is_table = becomes_table(plan, source, is_outermost);
   for (Op& op : plan.ops) {
-    if (becomes_table && std::holds_alternative<Limit>(op) && std::get<Limit>(op).ends()) break;
+    if (is_table && std::holds_alternative<Limit>(op) && std::get<Limit>(op).ends()) break;
     types = types_after(op, std::move(types));
     conditions.take_from(op, types.size());
   }
@@ -234,8 +258,9 @@ void filter_subscription(Plan& plan) {
   plan.ops.insert(plan.ops.begin(), Filter{source.message_filter});
 }
 
-void check_filters_over_union(Plan& plan) {
-  if (std::ranges::any_of(plan.ops, may_drop_rows) && takes_rows_back(plan)) throw hidden_removal();
+void check_filters_over_union(Plan& plan, bool is_outermost) {
+  if (std::ranges::any_of(plan.ops, may_drop_rows) && takes_rows_back(plan, is_outermost))
+    throw hidden_notice();
 }
 
 }  // namespace millrace::query

@@ -8,9 +8,10 @@ namespace millrace::query {
 
 // Moves the conditions on the view's columns from `plan`, whose source is a subscription, to that
 // subscription's own filter, which sends such a row as removed. Throws if another condition could hide one.
-void filter_subscription(Plan& plan);
+// The rows of a subquery or an INSERT are no messages, so `is_outermost` is false for those.
+void filter_subscription(Plan& plan, bool is_outermost);
 
 // For a plan whose source is a UNION ALL. Throws if it could hide such a row of a subscription in there.
-void check_filters_over_union(Plan& plan);
+void check_filters_over_union(Plan& plan, bool is_outermost);
 
 }  // namespace millrace::query

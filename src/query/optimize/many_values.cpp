@@ -160,6 +160,13 @@ class Rewriter {
     }
   }
 
+  bool has_recursion() {
+    bool found = false;
+    Plan copy = *plan_;
+    for_each_source(copy, [&](const Plan& each) { found |= std::holds_alternative<Recursion>(each.source); });
+    return found;
+  }
+
   std::vector<Expr> with_keys(std::span<const Expr> own) const {
     std::vector<Expr> all = keys_;
     all.insert(all.end(), own.begin(), own.end());
@@ -269,10 +276,14 @@ class Rewriter {
       return false;
     }
     rows_max_ = std::min(rows_max_, count);
+    // The limit may be all that ends a recursion.
+    const bool must_stop = order.empty() && limit.ends() && has_recursion();
     if (offset == 0 && count == 1) {
       plan_->add(order.empty() ? Op(Distinct{keys_}) : Op(sort_by_keys(order, keys_.size())));
+      if (must_stop) plan_->add(Limit{bigint(known_.rows)});
       return true;
     }
+    if (must_stop) return false;
     Project same{plan_->columns()};
     plan_->add(Window{keys_, std::move(order), {{"row_number", expr::kBigint}}});
     const Expr place = plan_->column(plan_->width() - 1);

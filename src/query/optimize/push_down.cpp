@@ -196,21 +196,14 @@ Terms spread_condition(Join& join, size_t position, uint32_t width, Terms more) 
   return left;
 }
 
-bool reads_cursor(const Join& join, const Expr& term) {
-  const auto used = expr::columns_used(term);
-  return std::ranges::any_of(join.cursors,
-                             [&](const Expr& cursor) { return std::ranges::count(used, cursor.index) > 0; });
-}
-
 // Moves what it can of `terms` from after `op` to before it. Returns those that must stay.
 Terms pass(Op& op, size_t position, uint32_t width, Terms& terms) {
   auto* join = std::get_if<Join>(&op);
-  const auto follows_join = [&](const Term& term) { return join && reads_cursor(*join, term.value); };
   Terms joining;
   if (join && join->kind == Join::Kind::kInner) {
     // One that can fail may be guarded by one that stays.
     for (Term& term : std::exchange(terms, {})) {
-      const bool stays = follows_join(term) || (!terms.empty() && expr::can_fail(term.value));
+      const bool stays = !terms.empty() && expr::can_fail(term.value);
       (stays ? terms : joining).push_back(std::move(term));
     }
   }
@@ -219,7 +212,7 @@ Terms pass(Op& op, size_t position, uint32_t width, Terms& terms) {
   Terms right;
   Terms staying;
   for (Term& term : terms) {
-    const std::optional<Expr> earlier = follows_join(term) ? std::nullopt : before(op, width, term.value);
+    const std::optional<Expr> earlier = before(op, width, term.value);
     if (earlier && term.may_move_as(*earlier)) {
       if (guards.move(term, *earlier, Place::kInput, moved)) continue;
     } else if (join && join->kind == Join::Kind::kRight && term.may_move_as(term.value) &&

@@ -70,7 +70,6 @@ void for_each_expr(Op& op, const ExprVisitor& visit) {
                    each(join.right_keys);
                    visit(join.condition);
                    visit(join.guard);
-                   each(join.cursors);
                    std::ranges::for_each(join.correlations, visit, &Join::Correlation::value);
                  },
              },

@@ -200,9 +200,8 @@ struct Join {
   Timing timing = Timing::kFirst;
   // True for the input rows whose CASE, COALESCE, AND or OR reaches the subquery. Others may get any answer.
   Expr guard = expr::boolean(true);
-  // The input columns that hold a subscription's cursor. What comes of the row that has one goes last, and
-  // only the very last row keeps it.
-  std::vector<Expr> cursors;
+  std::vector<Expr>
+      cursors;  // Unused. Plans are sent in bytes that name no layout, so no field can be retired.
 
   // Just before it runs, one of these takes the place of `right`.
   Batch right_rows;  // If they are few.

@@ -52,6 +52,20 @@ SELECT * FROM tree WHERE id > 2 ORDER BY id;
 > 4
 > 5
 
+-- A LIMIT ends a recursion beside a correlated subquery, and inside one.
+WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM t)
+  SELECT count(*), count(found) FROM (SELECT (SELECT max(g) FROM generate_series(1, 5) g WHERE g = n) FROM t LIMIT 20) s (found);
+> 20 | 3
+WITH RECURSIVE fib (i, a, b) AS (SELECT 1, 1, 1 UNION ALL SELECT i + 1, b, (a + b) % 1000 FROM fib)
+  SELECT sum((SELECT a FROM fib WHERE i = g LIMIT 1)) FROM generate_series(1, 6) g;
+> 20
+WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n % 9 + 1 FROM t)
+  SELECT sum((SELECT n FROM t WHERE n % 6 = g OFFSET 1 LIMIT 1)) FROM generate_series(0, 5) g;
+> 39
+WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n % 9 + 1 FROM t)
+  SELECT count(*) FROM generate_series(1, 6) g, LATERAL (SELECT 1 FROM t WHERE n = g LIMIT 2) twice;
+> 12
+
 WITH RECURSIVE t (n) AS (SELECT n FROM t) SELECT * FROM t;
 > ERROR 42P19: recursive query "t" does not have the form non-recursive-term UNION [ALL] recursive-term
 WITH RECURSIVE t (n) AS (SELECT n FROM t UNION SELECT 1) SELECT * FROM t;

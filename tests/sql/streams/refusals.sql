@@ -9,6 +9,19 @@ WITH p AS MATERIALIZED (SELECT percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER B
 > ERROR 0A000: sorting or aggregating an array of percentiles, or putting it into jsonb, is not supported
 SELECT jsonb_build_object('ids', (SELECT percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY id) FROM t));
 > ERROR 0A000: sorting or aggregating an array of percentiles, or putting it into jsonb, is not supported
+CREATE MATERIALIZED VIEW arrays AS SELECT window_start, id::text AS name, percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY id) AS ids
+  FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2;
+> CREATE MATERIALIZED VIEW
+CREATE MATERIALIZED VIEW by_array AS SELECT window_start, ids, count(*) FROM TUMBLE(arrays, window_start, '1 day') GROUP BY 1, 2;
+> CREATE MATERIALIZED VIEW
+SELECT ids FROM arrays ORDER BY name;
+> SELECT 0
+SELECT name FROM arrays ORDER BY ids;
+> ERROR 0A000: sorting or aggregating an array of percentiles, or putting it into jsonb, is not supported
+WITH a AS MATERIALIZED (TABLE by_array) SELECT max(ids) FROM a;
+> ERROR 0A000: sorting or aggregating an array of percentiles, or putting it into jsonb, is not supported
+DROP MATERIALIZED VIEW arrays CASCADE;
+> DROP MATERIALIZED VIEW
 CREATE MATERIALIZED VIEW v AS SELECT window_end, id FROM TUMBLE(t, ts, '1 day') GROUP BY 1, ROLLUP (id);
 > ERROR 0A000: GROUPING SETS, ROLLUP, CUBE or GROUPING in a materialized view is not supported
 SELECT 7, id FROM t GROUP BY ROLLUP (1, 2);
@@ -142,3 +155,9 @@ SELECT "quantile of"(bytea 'no sketch', 0.5);
 > ERROR 0A000: function quantile of(bytea, numeric) is not supported
 SET bytea_output = 'escape';
 > ERROR 0A000: bytea_output = escape is not supported
+
+-- PostgreSQL answers these recursions, so they are not called invalid.
+WITH RECURSIVE z (n) AS (SELECT 1 UNION ALL (SELECT n + 1 FROM z WHERE n < 9 EXCEPT SELECT 5)) TABLE z;
+> ERROR 0A000: this form of recursion is not supported: recursive reference to query "z" must not appear within INTERSECT, EXCEPT or an aggregate
+WITH RECURSIVE z (n) AS (SELECT 1 UNION ALL (WITH y AS (TABLE z) SELECT a.n + b.n FROM y a, y b WHERE a.n < 5)) TABLE z;
+> ERROR 0A000: this form of recursion is not supported: recursive reference to query "z" must not appear more than once

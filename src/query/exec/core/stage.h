@@ -75,8 +75,6 @@ std::unique_ptr<Stage> make_stage(const Sort& sort, std::span<const Type> input,
 // For a join that has right_rows, and for one that has right_pages.
 std::unique_ptr<Stage> make_stage(const Join& join, std::span<const Type> input);
 std::unique_ptr<Stage> make_spilling_stage(const Join& join, std::span<const Type> input, const Room& room);
-// Does to a join's stage what Join::cursors asks for.
-std::unique_ptr<Stage> with_cursors_last(std::unique_ptr<Stage> join, std::vector<Expr> cursors);
 // Its input must be sorted by the window's partition and order.
 std::unique_ptr<Stage> make_stage(const Window& window, std::span<const Type> input);
 

@@ -43,9 +43,8 @@ Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input, const Memor
       [&](const Distinct& distinct) { return make_stage(distinct, input, room); },
       [&](const Sort& sort) { return make_stage(sort, input, room); },
       [&](const Join& join) {
-        return with_cursors_last(
-            join.right_pages.pages.empty() ? make_stage(join, input) : make_spilling_stage(join, input, room),
-            join.cursors);
+        return join.right_pages.pages.empty() ? make_stage(join, input)
+                                              : make_spilling_stage(join, input, room);
       },
       [&](const Window& window) { return make_stage(window, input); },
       [&](const Lookup& lookup) { return make_stage(lookup, partition); },

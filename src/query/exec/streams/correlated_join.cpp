@@ -68,7 +68,10 @@ class CorrelatedJoin : public Stream {
         if (std::optional<Batch> batch = co_await joined_->next()) co_return batch;
       }
       while (numbered_.empty()) {
-        if (!input_ && unnumbered_.empty()) co_return std::nullopt;
+        if (!input_ && unnumbered_.empty()) {
+          if (input_error_) throw Error(*input_error_);
+          co_return std::nullopt;
+        }
         co_await take_input();
       }
       start(std::move(numbered_.front()));
@@ -137,7 +140,12 @@ class CorrelatedJoin : public Stream {
       left = std::move(unnumbered_.front());
       unnumbered_.pop_front();
     } else if (input_) {
-      left = co_await input_->next();
+      try {
+        left = co_await input_->next();
+      } catch (const Error& error) {
+        if (!is_data_error(error)) throw;
+        input_error_ = error;
+      }
       if (!left) input_.reset();
     }
     co_return left;
@@ -272,6 +280,8 @@ class CorrelatedJoin : public Stream {
 
   Run& run_;
   std::unique_ptr<Stream> input_;  // Until it ends.
+  // It waits until the rows before it are out, since a LIMIT may need no more than those.
+  std::optional<Error> input_error_;
   std::vector<Type> types_;
   std::shared_ptr<const Join> subquery_;
   expr::Projection outer_values_;

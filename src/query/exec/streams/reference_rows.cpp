@@ -5,6 +5,7 @@
 #include "query/engine.h"
 #include "query/exec/streams/sources.h"
 #include "query/exec/streams/subscription_source.h"
+#include "query/optimize/optimize.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -71,67 +72,121 @@ class MomentStream : public Stream {
   bool is_within_window_ = false;
 };
 
+// Where a subscription's cursor is, before and after some steps. Each column of a list has it.
+struct CursorPlaces {
+  std::vector<uint32_t> before;
+  std::vector<uint32_t> after;  // Empty if the steps cannot lose, repeat or move it.
+};
+
 // Runs `steps`, whose operators keep nothing from one row to the next, over an endless input. They are
-// started anew whenever a reference table that they read has changed. Given the `subscription` that the input
-// is, it also runs them apart on each message that needs a notice, to see whether they keep any of its rows.
+// started anew whenever a reference table that they read has changed.
+//
+// It gives them a batch at a time, and sees when they have made all that they make of it. So it can put a
+// message's cursor on the last of those rows, and on no other. Given the `subscription` that the input is, it
+// also gives a notice for a message that needs one, if they have kept none of its rows.
 class FollowingStream : public Stream {
  public:
   FollowingStream(Run& run, Plan input, Plan steps, std::shared_ptr<const Moment> moment,
-                  std::optional<SubscriptionSource> subscription)
+                  CursorPlaces cursors, std::optional<SubscriptionSource> subscription)
       : run_(run),
         input_(open_plan(run, std::move(input))),
         steps_(std::move(steps)),
         moment_(std::move(moment)),
-        subscription_(std::move(subscription)) {
+        cursors_(std::move(cursors)),
+        subscription_(std::move(subscription)),
+        moved_(run.engine.runtime()) {
     steps_.source =
         Opaque{"", [this](Run&) { return std::make_unique<InletStream>([this] { return feed(); }); }};
   }
 
   Task<std::optional<Batch>> next() override {
-    while (true) {
-      if (!output_ && !outdated_ && last_rows_) {
-        const Batch rows = *std::exchange(last_rows_, std::nullopt);
-        is_apart_ = false;
-        if (!std::exchange(has_kept_rows_, false))
-          output_ = open_plan(run_, subscription_->notice_for(rows, steps_));
-      }
-      if (!output_) {
-        if (!outdated_) co_await take_input();
-        if (!waiting_) co_return std::nullopt;
-        outdated_ = false;
-        is_apart_ = needs_notice();
-        if (is_apart_ && is_failure()) has_kept_rows_ = false;
-        output_ = open_plan(run_, steps_);
-      }
-      if (std::optional<Batch> rows = co_await output_->next()) {
-        has_kept_rows_ |= is_apart_ && rows->rows > 0;
-        co_return rows;
-      }
-      // Unless they are outdated, they have found that no row can match, as in a join with an empty table.
-      output_.reset();
-    }
+    if (!std::exchange(has_begun_, true)) tasks_.spawn(run_steps());
+    is_wanted_ = true;
+    moved_.notify();
+    while (!ready_ && !has_ended_) co_await moved_.wait();
+    if (failure_) std::rethrow_exception(failure_);
+    co_return std::exchange(ready_, std::nullopt);
   }
 
  private:
-  Task<std::optional<Batch>> feed() {
-    if (!waiting_ && !last_rows_) {
-      const bool changed = co_await take_input();
-      outdated_ = changed || (needs_notice() && (!is_apart_ || is_failure()));
+  // It is a task of its own, since rows must go out while the steps wait for their next input.
+  Task<> run_steps() {
+    try {
+      co_await take_input();
+      while (waiting_) {
+        is_outdated_ = false;
+        const std::unique_ptr<Stream> output = open_plan(run_, steps_);
+        while (std::optional<Batch> rows = co_await output->next()) co_await keep(std::move(*rows));
+        if (is_outdated_) continue;
+        // They have found that no row can match, as in a join with an empty table.
+        waiting_.reset();
+        co_await move_on();
+      }
+    } catch (...) {
+      failure_ = std::current_exception();
     }
-    co_return outdated_ ? std::nullopt : std::exchange(waiting_, std::nullopt);
+    has_ended_ = true;
+    moved_.notify();
   }
 
-  bool needs_notice() const { return subscription_ && waiting_ && subscription_->needs_notice(*waiting_); }
+  Task<std::optional<Batch>> feed() {
+    if (!waiting_ && !is_outdated_) is_outdated_ = co_await move_on() || !waiting_;
+    co_return is_outdated_ ? std::nullopt : std::exchange(waiting_, std::nullopt);
+  }
+
+  // Returns once the rows have been taken, and more are wanted.
+  Task<> give(Batch rows) {
+    ready_ = std::move(rows);
+    is_wanted_ = false;
+    moved_.notify();
+    while (!is_wanted_) co_await moved_.wait();
+  }
+
+  // The last row so far waits to see if it gets the cursor.
+  Task<> keep(Batch rows) {
+    if (rows.rows == 0) co_return;
+    has_kept_rows_ = true;
+    if (cursors_.after.empty()) co_return co_await give(std::move(rows));
+    for (const uint32_t place : cursors_.after)
+      rows.columns[place] = Column::all_null(expr::kText, rows.rows);
+    co_await give_held();
+    held_ = rows.slice(rows.rows - 1, rows.rows);
+    if (rows.rows > 1) co_await give(rows.slice(0, rows.rows - 1));
+  }
+
+  Task<> give_held() {
+    if (held_) co_await give(*std::exchange(held_, std::nullopt));
+  }
+
+  // For when the steps are done with the last batch. Returns whether they have changed since.
+  Task<bool> move_on() {
+    if (!cursors_.before.empty() && !last_row_.columns[cursors_.before.front()].is_null(0)) {
+      for (size_t i = 0; held_ && i < cursors_.after.size(); ++i)
+        held_->columns[cursors_.after[i]] = last_row_.columns[cursors_.before.front()];
+      co_await give_held();
+      if (!std::exchange(has_kept_rows_, false) && subscription_ && subscription_->needs_notice(last_row_)) {
+        const std::unique_ptr<Stream> notice = open_plan(run_, subscription_->notice_for(last_row_, steps_));
+        while (std::optional<Batch> row = co_await notice->next()) co_await give(std::move(*row));
+      }
+    }
+    const bool changed = co_await take_input();
+    if (!waiting_ || is_failure()) {
+      co_await give_held();
+      has_kept_rows_ = false;
+    }
+    co_return changed;
+  }
 
   // A large window can fail after some of its rows, which that takes back.
   bool is_failure() const {
-    return waiting_->columns[subscription_->place_of(MessageColumn::kStatus)].string(0) == "failed";
+    return subscription_ &&
+           last_row_.columns[subscription_->place_of(MessageColumn::kStatus)].string(0) == "failed";
   }
 
   // Returns whether the steps have changed.
   Task<bool> take_input() {
     waiting_ = co_await input_->next();
-    if (needs_notice() && ends_window(*waiting_)) last_rows_ = waiting_;
+    if (waiting_) last_row_ = waiting_->slice(waiting_->rows - 1, waiting_->rows);
     if (!waiting_ || std::exchange(state_, *moment_) == *moment_) co_return false;
     bool changed = false;
     size_t place = 0;
@@ -171,16 +226,25 @@ class FollowingStream : public Stream {
   std::unique_ptr<Stream> input_;
   Plan steps_;
   std::shared_ptr<const Moment> moment_;
+  CursorPlaces cursors_;
   std::optional<SubscriptionSource> subscription_;
   std::shared_ptr<const catalog::State> state_;  // Which `steps_` reads.
   // The id and name of each reference table in `steps_`, as the query was bound.
   std::vector<std::pair<uint32_t, std::string>> bound_tables_;
-  std::optional<Batch> waiting_;
-  bool outdated_ = false;           // `output_` must end, and leave the waiting rows to its successor.
-  bool is_apart_ = false;           // `output_` runs on just one message, which needs a notice.
-  bool has_kept_rows_ = false;      // Of that message.
-  std::optional<Batch> last_rows_;  // Likewise, once they have come.
-  std::unique_ptr<Stream> output_;
+  std::optional<Batch> waiting_;  // For the steps to take.
+  Batch last_row_;                // Of the latest input.
+  bool is_outdated_ = false;    // The running steps must end, and leave the waiting rows to their successors.
+  bool has_kept_rows_ = false;  // Of the present message.
+  std::optional<Batch> held_;
+
+  // Between next() and run_steps().
+  std::optional<Batch> ready_;
+  bool has_begun_ = false;
+  bool is_wanted_ = false;
+  bool has_ended_ = false;
+  std::exception_ptr failure_;
+  Signal moved_;
+  TaskScope tasks_;
 };
 
 // A plan that has no source yet, and takes what `input` gives.
@@ -192,17 +256,18 @@ Plan continuing(const Plan& input, std::vector<Plan::Scalar> scalars) {
   return next;
 }
 
-Plan followed(Plan input, Plan steps, std::shared_ptr<const Moment> moment,
+Plan followed(Plan input, Plan steps, std::shared_ptr<const Moment> moment, CursorPlaces cursors,
               std::optional<SubscriptionSource> subscription) {
   Plan others = steps;
   std::erase_if(others.ops, [](const Op& op) { return std::holds_alternative<Lookup>(op); });
   refuse_if(has_source(std::move(others), has_records),
             "joining subscribe() with a stream table or a materialized view");
   Plan output = continuing(steps, steps.scalars);
-  output.source = Opaque{"", [input = std::move(input), steps = std::move(steps), moment = std::move(moment),
-                              subscription = std::move(subscription)](Run& run) {
-                           return std::make_unique<FollowingStream>(run, input, steps, moment, subscription);
-                         }};
+  output.source =
+      Opaque{"", [input = std::move(input), steps = std::move(steps), moment = std::move(moment),
+                  cursors = std::move(cursors), subscription = std::move(subscription)](Run& run) {
+               return std::make_unique<FollowingStream>(run, input, steps, moment, cursors, subscription);
+             }};
   return output;
 }
 
@@ -238,28 +303,83 @@ size_t count_followed(const Plan& plan) {
   return plan.ops.size();
 }
 
-// Tells each join of a subscription where its cursor is.
-void trace_cursor(Plan& plan) {
-  std::vector<Expr> cursors{expr::column(cursor_place(plan.source_columns.size()), expr::kText)};
-  bool is_hidden = false;  // Within another value.
-  for (Op& op : plan.ops) {
-    if (auto* join = std::get_if<Join>(&op); join && !join->adds_mark()) {
-      refuse_if(is_hidden, "computing with the cursor of subscribe() before a join");
-      join->cursors = cursors;
-    } else if (const auto* project = std::get_if<Project>(&op)) {
-      const std::vector<Expr> given = std::exchange(cursors, {});
-      for (uint32_t i = 0; i < project->values.size(); ++i) {
-        const Expr& value = project->values[i];
-        bool has_cursor = false;
-        expr::for_each_node(value,
-                            [&](const Expr& node) { has_cursor |= std::ranges::count(given, node) > 0; });
-        if (has_cursor && value.is_column()) cursors.push_back(expr::column(i, value.type));
-        is_hidden |= has_cursor && !value.is_column();
-      }
-    } else if (gathers(op)) {
-      return;  // These come after a LIMIT, and their rows are no longer by window.
-    }
+// Follows a subscription's cursor through the operators.
+class CursorTrace {
+ public:
+  explicit CursorTrace(uint32_t place) : places_{place} {}
+
+  const std::vector<uint32_t>& places() const { return places_; }
+
+  // Whether the condition holds for the row that has the cursor, as `... OR cursor IS NOT NULL` does.
+  bool asks_for_it(const Expr& term) const {
+    if (term.is_call("or"))
+      return std::ranges::any_of(term.args, [this](const Expr& arg) { return asks_for_it(arg); });
+    return std::ranges::any_of(places_, [&](uint32_t place) {
+      return term == expr::call("is not null", {expr::column(place, expr::kText)});
+    });
   }
+
+  // Whether the operator may drop, repeat or reorder the rows of a message, other than for such a condition.
+  bool may_move_it(const Op& op) const {
+    if (const auto* filter = std::get_if<Filter>(&op)) {
+      return std::ranges::any_of(expr::conjuncts(filter->condition), [this](const Expr& term) {
+        return !term.is_constant() && !asks_for_it(term);
+      });
+    }
+    return !std::holds_alternative<Project>(op) && !remembers(op);
+  }
+
+  void pass(const Op& op) {
+    const auto* join = std::get_if<Join>(&op);
+    const bool keeps_its_row = (join && join->adds_mark()) || std::holds_alternative<Lookup>(op);
+    refuse_if(is_hidden_ && may_move_it(op) && !keeps_its_row,
+              "computing with the cursor of subscribe() before a join or a condition");
+    const auto* project = std::get_if<Project>(&op);
+    if (!project) return;
+    std::vector<uint32_t> places;
+    for (uint32_t place = 0; const Expr& value : project->values) {
+      if (is_it(value)) places.push_back(place);
+      if (!is_it(value)) expr::for_each_node(value, [this](const Expr& node) { is_hidden_ |= is_it(node); });
+      ++place;
+    }
+    places_ = std::move(places);
+  }
+
+ private:
+  bool is_it(const Expr& value) const {
+    return value.is_column() && std::ranges::count(places_, value.index) > 0;
+  }
+
+  std::vector<uint32_t> places_;
+  bool is_hidden_ = false;  // Within another value.
+};
+
+// Puts each condition that asks for the cursor behind those that it is joined with.
+void split_conditions(Plan& plan, CursorTrace trace) {
+  for (auto op = plan.ops.begin(); op != plan.ops.end() && !gathers(*op); ++op) {
+    if (std::holds_alternative<Project>(*op)) trace.pass(*op);
+    auto* filter = std::get_if<Filter>(&*op);
+    if (!filter || !trace.may_move_it(*op)) continue;
+    std::vector<Expr> others;
+    std::vector<Expr> asking;
+    for (Expr& term : expr::conjuncts(filter->condition))
+      (trace.asks_for_it(term) ? asking : others).push_back(std::move(term));
+    if (asking.empty()) continue;
+    filter->condition = expr::conjunction(std::move(others));
+    op = plan.ops.emplace(op + 1, Filter{expr::conjunction(std::move(asking)), filter->is_barrier});
+  }
+}
+
+// How many of these operators run together. They end before one that remembers. They also end with the last
+// that may move the cursor, so that what comes after it sees the cursor in its new place.
+size_t count_together(std::span<const Op> ops, CursorTrace trace) {
+  size_t count = 0;
+  std::optional<size_t> moving;
+  for (; count < ops.size() && !remembers(ops[count]); ++count) {
+    if (trace.may_move_it(ops[count])) moving = count + 1;
+    trace.pass(ops[count]);
+  }
+  return moving.value_or(count);
 }
 
 }  // namespace
@@ -280,12 +400,18 @@ void follow_reference_tables(Plan& plan) {
   for (Op& op : plan.ops) {
     if (auto* lookup = std::get_if<Lookup>(&op)) lookup->is_live = true;
   }
-  const auto joins = [](const Op& op) { return std::holds_alternative<Join>(op); };
   std::optional<SubscriptionSource> subscription = *SubscriptionSource::of(plan);
-  if (std::ranges::none_of(plan.ops, joins) && !has_source(plan, is_reference_table) &&
-      !subscription->drops_rows)
+  CursorTrace trace(subscription->place_of(MessageColumn::kCursor));
+  const auto adds_rows = [](const Op& op) {
+    return std::holds_alternative<Join>(op) || std::holds_alternative<Unnest>(op);
+  };
+  const bool splits_messages = expr::columns_used(subscription->message_filter)
+                                   .contains(subscription->place_of(MessageColumn::kRemoved));
+  if (std::ranges::none_of(plan.ops, adds_rows) && !has_source(plan, is_reference_table) &&
+      !subscription->drops_rows && !splits_messages)
     return;
-  trace_cursor(plan);
+  split_conditions(plan, trace);
+  prune_columns(plan);  // Each part is optimized alone, and cannot know what the next one needs.
   Plan done(plan.source, plan.source_columns);
   if (!subscription->request.filters.empty()) done.scalars = plan.scalars;
   if (!subscription->drops_rows) subscription.reset();
@@ -299,11 +425,17 @@ void follow_reference_tables(Plan& plan) {
   }
   for (std::span<Op> rest(plan.ops.data(), count); !rest.empty();) {
     Plan steps = continuing(done, plan.scalars);
-    for (; !rest.empty() && !remembers(rest.front()); rest = rest.subspan(1)) {
+    CursorPlaces cursors{trace.places()};
+    bool may_move = false;
+    for (size_t left = count_together(rest, trace); left > 0; --left, rest = rest.subspan(1)) {
+      may_move |= trace.may_move_it(rest.front());
+      trace.pass(rest.front());
       forget_unmatched_right(rest.front());
       steps.add(std::move(rest.front()));
     }
-    done = followed(std::move(done), std::move(steps), moment, std::exchange(subscription, std::nullopt));
+    if (may_move) cursors.after = trace.places();
+    done = followed(std::move(done), std::move(steps), moment, std::move(cursors),
+                    std::exchange(subscription, std::nullopt));
     for (; !rest.empty() && remembers(rest.front()); rest = rest.subspan(1))
       done.add(std::move(rest.front()));
   }
