@@ -138,8 +138,20 @@ def test_recipes_for_windows(cluster: Cluster) -> None:
     assert bill == [(30 * sum(reading.meter_id == 1 for reading in readings),)]
     months: Counter[datetime] = Counter()
     for reading in readings:
-        months[local_day(reading.ts).replace(day=1)] += reading.load_kw // 60 * (reading.district_id == 0)
+        month = local_day(reading.ts - MINUTE).replace(day=1)
+        months[month] += reading.load_kw // 60 * (reading.district_id == 0)
     assert monthly == list(months.items())
+
+
+def test_the_bills_and_the_totals_put_a_reading_in_the_same_month(cluster: Cluster) -> None:
+    table = re.findall(r"```sql\n(.*?)```", PAGE.read_text(), re.DOTALL)[0]
+    views = statements_under("Bills at changing prices")[:-1] + statements_under("Monthly totals")[:-1]
+    for statement in table, *views:
+        cluster[0].sql(statement)
+    cluster[0].sql("""INSERT INTO readings (meter_id, ts, district_id, load_kw)
+                      VALUES (1, date_trunc('month', now(), 'Europe/Berlin'), 0, 60)""")
+    [billed] = cluster[0].sql("SELECT month FROM bills")
+    assert cluster[0].sql("SELECT month FROM monthly_energy") == [billed]
 
 
 def test_the_top_and_the_alarm_show_restated_windows(cluster: Cluster) -> None:
