@@ -2,7 +2,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(millrace ${sources})
 foreach(layer IN LISTS layers)
-  if(TARGET millrace_${layer} AND NOT layer MATCHES "^sim_runtime")
+  if(TARGET millrace_${layer})
     target_link_libraries(millrace PRIVATE millrace_${layer})
   endif()
 endforeach()

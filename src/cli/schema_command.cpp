@@ -4,7 +4,7 @@
 #include "catalog/replication/client.h"
 #include "cli/client.h"
 #include "cli/command.h"
-#include "query/dump/script.h"
+#include "cli/schema_rehearsal.h"
 
 namespace millrace::cli {
 namespace {
@@ -18,7 +18,8 @@ int print_schema(const ClientOptions& options) {
                 "this command is not available until `millrace upgrade --finalize` has been run");
   }
   check_layout(state.layout);
-  const query::Script script = query::script_for(state);
+  query::Script script = query::script_for(state);
+  rehearse(script, state);
   fmt::print("{}", script.sql);
   for (const std::string& doubt : script.doubts) fmt::print(stderr, "millrace: {}\n", doubt);
   return std::fflush(stdout) == 0 && script.doubts.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
@@ -31,7 +32,8 @@ const Command kCommand("schema", "Print the SQL that rebuilds the schemas, table
                          app.footer(
                              "The SQL is for an empty cluster with the same users. It has no rows, "
                              "subscriptions or publications.\n"
-                             "Exits with 1 if it may not rebuild something as it is.\n\nExample:\n  millrace "
+                             "It tries the SQL in memory, and exits with 1 if that gives other definitions "
+                             "or rights.\n\nExample:\n  millrace "
                              "schema > schema.sql");
                          return [options] { return print_schema(*options); };
                        });

@@ -38,6 +38,7 @@ struct Viewer {
   std::shared_ptr<const catalog::State> catalog;  // With the changes of the user's transaction.
   std::vector<std::string> search_path;           // The schemas in which the session looks for a name.
   std::map<std::string, std::string> settings;    // The session's and the cluster's.
+  std::set<std::string> unused_columns;           // Their values do not matter.
 };
 
 // A table whose rows are computed when a statement reads it.

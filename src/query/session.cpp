@@ -384,6 +384,8 @@ Session::Session(Service& service, std::string user) : Session(service, catalog:
 
 Session::~Session() { state_->engine.sessions.erase(pid()); }
 
+Task<CatalogPtr> Session::catalog() { return state_->draft.catalog(); }
+
 int32_t Session::pid() const { return state_->activity.pid; }
 
 bool Session::has_bound() const { return state_->has_bound; }

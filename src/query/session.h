@@ -14,7 +14,8 @@
 
 namespace millrace::catalog {
 struct Login;
-}
+struct State;
+}  // namespace millrace::catalog
 
 namespace millrace::query {
 
@@ -110,6 +111,8 @@ class Session {
   // Throws if the user has been dropped, as far as this node knows.
   void check_login() const;
   Transaction transaction() const;
+  // With the changes of the transaction.
+  Task<std::shared_ptr<const catalog::State>> catalog();
 
   // Names the session in pg_stat_activity, on every node.
   int32_t pid() const;

@@ -7,6 +7,7 @@
 #include "column/builder.h"
 #include "erasure/listing.h"
 #include "partition/clock/client.h"
+#include "query/bind/stored_text.h"
 #include "query/deadline.h"
 #include "query/engine.h"
 #include "query/system_view_messages.h"
@@ -218,9 +219,18 @@ Task<Table> feeds(Engine& engine, std::string user) {
   co_return rows;
 }
 
-Task<Table> views(Engine& engine, std::string user) {
+Task<Table> views(Engine& engine, Viewer viewer) {
+  const std::string& user = viewer.user;
   const std::vector<window::ViewStatus> all = co_await engine.windows.status();
   const std::shared_ptr<const catalog::State> state = engine.catalog.state();
+  std::map<uint32_t, std::string> definitions;
+  if (!viewer.unused_columns.contains("definition")) {
+    definitions = co_await offload(engine.runtime(), Priority::kScan, [state, path = viewer.search_path] {
+      std::map<uint32_t, std::string> texts;
+      for (const auto& [key, view] : state->views) texts[view->id] = definition_of(*state, view->id, path);
+      return texts;
+    });
+  }
   Table rows;
   for (const window::ViewStatus& status : all) {
     const partition::TablePtr table = catalog::find(state->tables, status.view->table);
@@ -234,7 +244,7 @@ Task<Table> views(Engine& engine, std::string user) {
     rows.push_back(
         {expr::text(status.view->name), expr::text(status.pane_set), time(status.final_through),
          number(status.subscribers), expr::text(table->name), expr::text(status.merger),
-         expr::text(status.view->sql), interval(saved ? saved->rollup->retention : std::nullopt),
+         expr::text(definitions[status.view->id]), interval(saved ? saved->rollup->retention : std::nullopt),
          time(saved ? status.saved_through : std::nullopt),
          time(saved ? status.old_meaning_before : std::nullopt), if_measured(interval(status.finals_behind)),
          if_measured(
@@ -271,10 +281,16 @@ Task<Batch> as_batch(Task<Table> table, std::vector<Type> types) {
   co_return batch.view();
 }
 
-void add(Engine& engine, std::string name, Task<Table> (*rows)(Engine&, std::string), const Schema& columns) {
+// `Reader` is a Viewer, or just the user's name.
+template <class Reader>
+void add(Engine& engine, std::string name, Task<Table> (*rows)(Engine&, Reader), const Schema& columns) {
   engine.virtual_tables.push_back({"millrace", std::move(name), columns,
                                    [&engine, rows, types = types_of(columns)](const Viewer& viewer) {
-                                     return as_batch(rows(engine, viewer.user), types);
+                                     if constexpr (std::is_same_v<Reader, Viewer>) {
+                                       return as_batch(rows(engine, viewer), types);
+                                     } else {
+                                       return as_batch(rows(engine, viewer.user), types);
+                                     }
                                    }});
 }
 

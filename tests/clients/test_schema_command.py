@@ -1,12 +1,17 @@
 """`millrace schema` prints what rebuilds a cluster, also after its names have changed."""
 
 import os
+import random
 import subprocess
 from collections.abc import Callable
 from typing import Any
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.erasure import previous_release, upgrade
+from harness.postgres import ask
+from harness.staff import stream_table, windows
 
 USERS = """CREATE USER root PASSWORD 'root'; CREATE USER "Ann" PASSWORD 'a'; CREATE USER bob PASSWORD 'b';
            CREATE ROLE team"""
@@ -41,6 +46,7 @@ HISTORY = """
     CREATE VIEW windows AS SELECT * FROM TUMBLE(r, ts, '1 hour') JOIN AS_OF(wiring, ts) w USING (meter);
     CREATE VIEW above AS SELECT name, (SELECT count(*) FROM r_aside), (SELECT count(*) FROM pg_am) AS methods
       FROM both_sites;
+    CREATE VIEW whole AS TABLE wiring;
     CREATE RECURSIVE VIEW "Chain" ("N") AS
       SELECT id FROM sites UNION SELECT "N" + 1 FROM "Chain" WHERE "N" < 3;
 
@@ -63,7 +69,7 @@ ROWS = """
     INSERT INTO net.sites VALUES (1, 'far')"""
 QUERIES = [f"SELECT * FROM {name}" for name in (
     "net.hours", "by_meter", "net.a_day", "net.both_sites", "net.windows", "net.above", 'net."R.2"',
-    'net."Chain"')] + [
+    'net."Chain"', "net.whole")] + [
     """SELECT relfullname, relkind, reloptions, relacl, pg_get_userbyid(relowner), nspacl,
               pg_get_userbyid(nspowner), attname, atttypname, attnotnull, attkeyposition, description
        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
@@ -115,3 +121,86 @@ def test_joins_of_the_previous_release_keep_their_side(make_cluster: Callable[..
         cluster[0].sql("INSERT INTO price VALUES ('2020-01-01Z', 1), ('2026-01-01Z', 2)")
         cluster[0].sql("INSERT INTO r VALUES (1, '2026-01-01Z')")
         assert cluster[0].sql("SELECT sum FROM standing UNION ALL SELECT sum FROM plain") == [(2,), (2,)]
+
+
+PEOPLE = ["ann", "bob", "eve"]
+TABLES = ["public.r", "lab.r", "lab.notes"]
+VIEWS = ["lab.sums", "public.low", "lab.high"]
+LOGINS = "".join(f"CREATE USER {name} PASSWORD 'pw';" for name in ("admin", *PEOPLE)) + "CREATE ROLE team"
+DEFINITIONS = f"""CREATE SCHEMA lab; {stream_table("r")}; {stream_table("lab.r")};
+    CREATE TABLE lab.notes (meter int); CREATE MATERIALIZED VIEW lab.sums AS {windows(table="lab.r")};
+    CREATE VIEW low AS TABLE lab.sums; CREATE VIEW lab.high AS TABLE low"""
+
+
+def secured(cluster: Cluster) -> Cluster:
+    cluster.form()
+    cluster[0].sql(LOGINS)
+    cluster.command_environment = {"MILLRACE_USER": "admin", "MILLRACE_PASSWORD": "pw"}
+    return cluster
+
+
+def deeds(cluster: Cluster) -> dict[tuple[str, str], str | None]:
+    """What comes of each statement for each user. None of them changes anything."""
+    statements = [f"TABLE {name}" for name in TABLES + VIEWS]
+    statements += ["CREATE ROLE other", "CREATE TABLE lab.t (a int)"]
+    statements += [text.format(name) for name in TABLES for text in (
+        "INSERT INTO {} (meter) SELECT 1 WHERE false", "COMMENT ON TABLE {} IS 'mine'")]
+    outcomes = {}
+    for name in PEOPLE:
+        with cluster[0].connect(user=name, password="pw") as session:
+            for statement in statements:
+                session.execute("BEGIN")
+                outcomes[name, statement] = ask(session, statement).error
+                session.execute("ROLLBACK")
+    return outcomes
+
+
+def assert_rebuilds_the_rights(make_cluster: Callable[..., Cluster], history: list[str]) -> None:
+    """Some of the statements may be refused."""
+    original, rebuilt = secured(make_cluster()), secured(make_cluster())
+    with original[0].connect(user="admin", password="pw") as admin:
+        admin.execute(DEFINITIONS.encode())
+        for statement in history:
+            assert ask(admin, statement).error in (None, "0LP01"), statement
+    subprocess.run(["psql", "-qX", "-v", "ON_ERROR_STOP=1", f"{rebuilt[0].dsn} user=admin"], text=True,
+                   input=original.run("schema").stdout, env=os.environ | {"PGPASSWORD": "pw"}, check=True)
+    assert deeds(rebuilt) == deeds(original)
+
+
+ORPHANED = ["CREATE USER tom PASSWORD 'pw'", "GRANT read TO tom", "ALTER VIEW low OWNER TO tom",
+            "DROP USER tom"]
+
+
+@pytest.mark.parametrize("history", [
+    ["ALTER GROUP admin ADD USER eve"],
+    ["ALTER TABLE r OWNER TO ann", "REVOKE ALL ON r FROM ann"],
+    ["GRANT USAGE ON SCHEMA lab TO bob", "GRANT SELECT ON lab.high TO bob", *ORPHANED],
+    ["GRANT team TO bob", "GRANT USAGE ON SCHEMA lab TO bob", "GRANT SELECT ON lab.high TO team",
+     "GRANT read TO ann", "ALTER VIEW lab.high OWNER TO ann"]])
+def test_the_script_gives_no_right_and_loses_none(make_cluster: Callable[..., Cluster],
+                                                  history: list[str]) -> None:
+    assert_rebuilds_the_rights(make_cluster, history)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_script_rebuilds_random_rights(make_cluster: Callable[..., Cluster], seed: int) -> None:
+    draw = random.Random(seed)
+    history = []
+    for _ in range(30):
+        user, anybody = draw.choice(PEOPLE), draw.choice([*PEOPLE, "team"])
+        relation, right = draw.choice(TABLES + VIEWS), draw.choice(["SELECT", "SELECT", "INSERT", "ALL"])
+        history += draw.choice([
+            [f"GRANT {right} ON {relation} TO {anybody}"], [f"GRANT SELECT ON {relation} TO {anybody}"],
+            [f"REVOKE {right} ON {relation} FROM {anybody}"], [f"ALTER TABLE {relation} OWNER TO {anybody}"],
+            [f"ALTER TABLE {relation} OWNER TO {anybody}", f"REVOKE ALL ON {relation} FROM {anybody}"],
+            [f"GRANT {draw.choice(['USAGE', 'USAGE', 'CREATE'])} ON SCHEMA lab TO {anybody}"],
+            [f"ALTER GROUP {draw.choice(['admin', 'team'])} ADD USER {user}"]])
+    assert_rebuilds_the_rights(make_cluster, history + ORPHANED * (seed % 2))
+
+
+def test_what_the_script_would_build_otherwise_is_reported(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = previous_release(make_cluster())
+    cluster[0].sql("CREATE VIEW listed AS SELECT * FROM pg_views")
+    upgrade(cluster)
+    done = cluster.run("schema", check=False)
+    assert done.returncode == 1 and "listed with a difference in the columns" in done.stderr

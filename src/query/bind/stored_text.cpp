@@ -39,6 +39,7 @@ class Text {
       : create_(Statement::parse(sql).at(0)), sql_(sql), tokens_(sql), names_(names) {
     const Node& tree = create_.tree();
     const bool is_plain = is(&tree, PG_QUERY__NODE__NODE_VIEW_STMT);
+    created_ = is_plain ? tree.view_stmt->view : tree.create_table_as_stmt->into->rel;
     lists_columns_ =
         (is_plain ? tree.view_stmt->n_aliases : tree.create_table_as_stmt->into->n_col_names) > 0;
     walk((is_plain ? tree.view_stmt->query : tree.create_table_as_stmt->query)->base, {});
@@ -52,7 +53,7 @@ class Text {
   bool has_column_aliases() const { return has_column_aliases_; }
 
   // `meanings` has one for each mention, or nothing for a relation of the system.
-  StoredText reworded(const catalog::State& state,
+  StoredText reworded(const catalog::State& state, const std::string& view_key,
                       const std::vector<std::optional<Meaning>>& meanings) const {
     StoredText result{.lists_columns = lists_columns_};
     std::multimap<size_t, std::pair<size_t, std::string>> edits;  // By where each begins.
@@ -66,7 +67,10 @@ class Text {
       const auto& [key, old_schema, columns] = *meanings[i];
       const QualifiedName now = parts_of(state, key);
       const bool needs_alias = !columns.empty() || now.name != mention.name.name;
-      result.is_reworded |= needs_alias || now.schema != old_schema;
+      result.is_reworded |= needs_alias;
+      note_name(result, state, mention.name, key);
+      if (const std::optional<TextSpan> word = tokens_.table_before(mention.item.begin); word && needs_alias)
+        replace(*word, "SELECT * FROM");
       if (!columns.empty()) replace({mention.item.begin, mention.item.begin}, selecting(mention, columns));
       replace(mention.span, name_in_sql(state, key));
       // A release without schemas had no `closed` either, and beside some windows it must now be given.
@@ -96,10 +100,24 @@ class Text {
       result.query = fmt::format("WITH RECURSIVE {0} ({1}) AS (\n{2}\n) SELECT * FROM {0}",
                                  quote_name(self->ctename), fmt::join(columns, ", "), result.query);
     }
+    note_name(result, state, name_in(*created_), view_key);
+    const TextSpan name = tokens_.name_at(created_->location);
+    const std::string head = recursive_view()
+                                 ? fmt::format("CREATE VIEW {} AS ", name_in_sql(state, view_key))
+                                 : sql_.substr(0, name.begin) + name_in_sql(state, view_key) +
+                                       sql_.substr(name.end, tokens_.query().begin - name.end);
+    result.statement = head + result.query;
     return result;
   }
 
  private:
+  static void note_name(StoredText& text, const catalog::State& state, const QualifiedName& written,
+                        const std::string& key) {
+    const QualifiedName now = parts_of(state, key);
+    text.is_reworded |= written.name != now.name || (!written.schema.empty() && written.schema != now.schema);
+    if (written.schema.empty()) text.bare_keys.insert(key);
+  }
+
   // The parser turns CREATE RECURSIVE VIEW into a WITH query that has no place in the text.
   const PgQuery__CommonTableExpr* recursive_view() const {
     const Node& tree = create_.tree();
@@ -214,6 +232,7 @@ class Text {
   const std::string& sql_;
   Tokens tokens_;
   const catalog::State& names_;
+  const PgQuery__RangeVar* created_ = nullptr;
   bool lists_columns_ = false;
   bool takes_all_columns_ = false;
   bool has_column_aliases_ = false;
@@ -297,7 +316,7 @@ StoredText text_for_today(const catalog::State& state, const catalog::PlainView&
         meaning = meaning_of(state, *known, key, text);
     }
   }
-  StoredText result = text.reworded(state, meanings);
+  StoredText result = text.reworded(state, view.name, meanings);
   std::ranges::copy_if(
       view.search_path, std::back_inserter(result.system_path),
       [](const std::string& schema) { return catalog::is_system_schema(schema) && schema != "pg_catalog"; });
@@ -329,7 +348,30 @@ StoredText text_for_today(const catalog::State& state, const catalog::ViewDef& v
     if (id == view.table && view.is_of_rows() && role != Mention::Role::kPrevious)
       meaning.columns = former_columns_of(state, view, text);
   }
-  return text.reworded(state, meanings);
+  return text.reworded(state, view.name, meanings);
+}
+
+std::string definition_of(const catalog::State& state, uint32_t view, std::span<const std::string> path) {
+  const auto is_found_by_path = [&](const std::string& key) {
+    const auto key_in = [&](const std::string& schema) {
+      return key_of(state, {schema, parts_of(state, key).name});
+    };
+    const auto first = std::ranges::find_if(path, [&](const std::string& schema) {
+      return !catalog::is_system_schema(schema) && state.has_relation(key_in(schema));
+    });
+    return first != path.end() && key_in(*first) == key;
+  };
+  const auto shown = [&](const auto& def) {
+    try {
+      const StoredText text = text_for_today(state, def);
+      return text.is_reworded || !std::ranges::all_of(text.bare_keys, is_found_by_path) ? text.statement
+                                                                                        : def.sql;
+    } catch (const Error&) {
+      return "-- As it was written. Its names may have changed since.\n" + def.sql;
+    }
+  };
+  const catalog::Views::Ptr materialized = state.views.find(view);
+  return materialized ? shown(*materialized) : shown(*catalog::find(state.plain_views, view));
 }
 
 }  // namespace millrace::query

@@ -136,14 +136,23 @@ std::optional<Relation> find_virtual(Binder& binder, std::string_view schema, co
   for (const VirtualTable& table : *environment.virtual_tables) {
     if (table.name != name || table.schema != schema) continue;
     if (table.is_new) refuse_until_finalized(table.schema + "." + name);
-    const auto open = [rows = table.rows, batches = table.batches,
-                       viewer =
-                           Viewer{environment.user, environment.whole_catalog(),
-                                  session_path(environment, true), environment.all_settings()}](Run& run) {
-      if (run.rights) run.rights->rely_on_all(viewer.catalog);
-      return batches ? open_batches(batches(viewer)) : open_rows([rows, viewer] { return rows(viewer); });
+    const Viewer session{environment.user, environment.whole_catalog(), session_path(environment, true),
+                         environment.all_settings()};
+    const auto open_for = [table, session](const std::set<uint32_t>& needed) {
+      Viewer viewer = session;
+      for (uint32_t column = 0; column < table.columns.size(); ++column) {
+        if (!needed.contains(column)) viewer.unused_columns.insert(table.columns[column].name);
+      }
+      return [rows = table.rows, batches = table.batches, viewer](Run& run) {
+        if (run.rights) run.rights->rely_on_all(viewer.catalog);
+        return batches ? open_batches(batches(viewer)) : open_rows([rows, viewer] { return rows(viewer); });
+      };
     };
-    Query all{Plan(Opaque{table.schema + "." + name, open}, table.columns), names_of(table.columns)};
+    const Rows every = row_range(0, table.columns.size());
+    const Opaque source{.label = table.schema + "." + name,
+                        .open = open_for({every.begin(), every.end()}),
+                        .open_for = open_for};
+    Query all{Plan(source, table.columns), names_of(table.columns)};
     if (environment.former_columns != nullptr) environment.former_columns->narrow(table, all);
     return name_relation(binder, std::move(all), name, alias);
   }

@@ -6,6 +6,7 @@
 #include "catalog/model/privileges.h"
 #include "catalog/model/readers.h"
 #include "catalog/model/rollups.h"
+#include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
 #include "catalog/model/stacked_views.h"
 #include "column/dropped.h"
@@ -149,24 +150,19 @@ class Writer {
     for (const auto& [name, user] : state_.users) write_limits(*user);
     for (const auto& [name, user] : state_.users) write_grants(*user);
     for (const auto& [name, source] : state_.sources)
-      note(fmt::format("Subscription {:?} is left out.", name));
+      script_.note(fmt::format("Subscription {:?} is left out.", name));
     for (const auto& [name, def] : state_.publications)
-      note(fmt::format("Publication {:?} is left out.", name));
+      script_.note(fmt::format("Publication {:?} is left out.", name));
     return std::move(script_);
   }
 
  private:
   template <class... Args>
   void add(fmt::format_string<Args...> format, Args&&... args) {
-    const std::string statement = fmt::format(format, std::forward<Args>(args)...);
+    const std::string& statement =
+        script_.statements.emplace_back(fmt::format(format, std::forward<Args>(args)...));
     script_.sql += fmt::format("{}{};\n", statement.starts_with("CREATE") ? "\n" : "", statement);
   }
-
-  void note(const std::string& sentence) {
-    script_.sql += fmt::format("\n-- {}\n", absl::StrReplaceAll(sentence, {{"\n", " "}, {"\r", " "}}));
-  }
-
-  void doubt(std::string sentence) { note(script_.doubts.emplace_back(std::move(sentence))); }
 
   void use(const Locale& locale, std::vector<std::string> path) {
     path.emplace_back(catalog::kPublic);  // For the names in options.
@@ -233,7 +229,7 @@ class Writer {
 
   void write_table(const TableDef& table) {
     if (table.is_restoring)
-      doubt(fmt::format("Table {} is being restored, and lacks its own options.", table.name));
+      script_.doubt(fmt::format("Table {} is being restored, and lacks its own options.", table.name));
     std::vector<uint32_t> usual_key = table.key;
     if (usual_key.size() > 1) std::erase(usual_key, table.event_time);
     const bool is_usual = table.valid_from || table.hash_key == usual_key;
@@ -253,8 +249,8 @@ class Writer {
       try {
         write_view(*view);
       } catch (const Error& error) {
-        doubt(fmt::format("View {} is left out: {}.", view->name, error.message()));
-        left_out_.insert(view->id);
+        script_.doubt(fmt::format("View {} is left out: {}.", view->name, error.message()));
+        script_.left_out.insert(view->id);
       }
     }
   }
@@ -300,41 +296,34 @@ class Writer {
     });
     use(found != locales.end() ? *found : locales.front(), {});
     if (found == locales.end())
-      doubt(fmt::format("The query of {} does not give the plan that the view has, so check it.", view.name));
+      script_.doubt(
+          fmt::format("The query of {} does not give the plan that the view has, so check it.", view.name));
     add("{}", create != creates.end() ? *create : creates.front());
     write_attributes("MATERIALIZED VIEW", view, view.columns);
   }
 
   void write_view(const catalog::PlainView& view) {
     const StoredText text = text_for_today(state_, view);
-    const std::string create = fmt::format("CREATE VIEW {} AS\n{}", head_of(view, text), text.query);
-    const Statement parsed = Statement::parse(create).at(0);
-    const Locale locale{view.zone, view.date_style};
-    use(locale, text.system_path);
-    if (text.is_reworded && !has_same_columns(view, parsed, locale))
-      doubt(fmt::format("The query of {} does not give the columns that the view has, so check it.",
-                        view.name));
-    add("{}", create);
+    use({view.zone, view.date_style}, text.system_path);
+    add("CREATE VIEW {} AS\n{}", head_of(view, text), text.query);
     write_attributes("VIEW", view, view.columns);
-  }
-
-  bool has_same_columns(const catalog::PlainView& view, const Statement& create, const Locale& locale) const {
-    const auto are_alike = [](const Field& a, const Field& b) {
-      return a.name == b.name && a.type.id == b.type.id;
-    };
-    try {
-      Binder binder{environment_in(locale)};
-      return std::ranges::equal(define_plain_view(binder, create).columns, view.columns, are_alike);
-    } catch (const Error& error) {
-      // Only a node has the system's relations.
-      return error.is(sqlstate::kUndefinedTable) && error.message().starts_with("relation");
-    }
   }
 
   void write_attributes(std::string_view kind, const auto& relation, const Schema& columns) {
     write_attributes(kind, name_in_sql(state_, relation.name), relation.id, columns);
+    revoke_from_owner(relation.name, relation.id);
     write_row_security(kind, name_in_sql(state_, relation.name), row_security_of(state_, relation.id),
                        columns);
+  }
+
+  // OWNER TO gives more than the owner may have kept. This comes before all grants, since a REVOKE fails if
+  // the user would keep the right in another way.
+  void revoke_from_owner(const std::string& key, uint32_t id) {
+    const auto owner = catalog::find(state_.users, catalog::owner_of(state_, id));
+    if (!owner || owner->has(Right::kAdmin, kEveryRelation)) return;
+    if (const uint8_t lost = rights_of_owner(state_, key) & ~owner->own(id); lost != 0)
+      add("REVOKE {} ON {} FROM {}", privileges_in(lost, false), name_in_sql(state_, key),
+          quote_name(owner->name));
   }
 
   void write_row_security(std::string_view kind, const std::string& relation,
@@ -346,7 +335,7 @@ class Writer {
       for (const std::string& role : policy->roles) {
         roles.push_back(quote_name(role));
         if (!state_.users.contains(role))
-          doubt(
+          script_.doubt(
               fmt::format("Policy {} on {} names the role {}, which does not exist.", name, relation, role));
       }
       if (roles.empty()) roles.emplace_back("PUBLIC");
@@ -378,12 +367,50 @@ class Writer {
     }
   }
 
-  // A grant on such a view gives nothing while one of them may not read what it reads. Here it would.
-  bool is_held_back_by_authors(const catalog::User& user, uint32_t id) const {
+  // No statement names a view's authors, so the script's views have none.
+  bool has_authors(uint32_t id) const {
     const auto plain = catalog::find(state_.plain_views, id);
     const catalog::Views::Ptr view = state_.views.find(id);
-    const bool has_authors = (plain && !plain->authors.empty()) || (view && !view->authors.empty());
-    return has_authors && !catalog::may_read(state_, user, id, state_.layout);
+    return (plain && !plain->authors.empty()) || (view && !view->authors.empty());
+  }
+
+  // Whether a grant on it gives nothing, whoever has that.
+  bool passes_nothing_on(uint32_t id) const {
+    const uint32_t schema = catalog::schema_of(state_, state_.name_of(id).value())->id;
+    const catalog::User grantee{.rights = {{id, bit(Right::kRead)}, {schema, SchemaDef::kUsage}}};
+    return !catalog::may_read(state_, grantee, id, state_.layout);
+  }
+
+  // Whether a plain view there reads by the policies of an author who is not its owner.
+  bool reads_by_an_authors_policies(uint32_t id) const {
+    const auto view = catalog::find(state_.plain_views, id);
+    if (!view) return false;
+    const std::set<uint32_t> under = state_.relations_under(id);
+    const auto restricts = [&](const catalog::Author& author) {
+      return author.user != catalog::owner_of(state_, id) &&
+             std::ranges::any_of(under, [&](uint32_t relation) {
+               return catalog::is_restricted(state_, author.user, relation);
+             });
+    };
+    return std::ranges::any_of(view->authors, restricts);
+  }
+
+  // Whether a grant to read it would give more once the script has run. If so, it says that it leaves it out.
+  bool leaves_out_reading(uint32_t id, const std::string& key, const std::string& grantee) {
+    std::set<uint32_t> views = state_.relations_under(id);
+    views.insert(id);
+    if (std::ranges::none_of(views, std::bind_front(&Writer::has_authors, this))) return false;
+    if (passes_nothing_on(id)) {
+      script_.note(fmt::format("The grant on {} to {} is left out, since it gives nothing.", key, grantee));
+      return true;
+    }
+    if (std::ranges::none_of(views, std::bind_front(&Writer::reads_by_an_authors_policies, this)))
+      return false;
+    script_.doubt(
+        fmt::format("The grant on {} to {} is left out, since it reads by the policies of a former owner. "
+                    "Hand that view over with OWNER TO.",
+                    key, grantee));
+    return true;
   }
 
   void write_grants(const catalog::User& user) {
@@ -392,7 +419,10 @@ class Writer {
     const auto grant = [&](uint8_t rights, std::string_view on, bool on_schema = false) {
       if (rights != 0) add("GRANT {}{} TO {}", privileges_in(rights, on_schema), on, name);
     };
-    for (const std::string& role : user.member_of) add("GRANT {} TO {}", quote_name(role), name);
+    for (const std::string& role : user.member_of) {
+      if (is_name_of_right(role)) add("ALTER GROUP {} ADD USER {}", quote_name(role), name);
+      if (!is_name_of_right(role)) add("GRANT {} TO {}", quote_name(role), name);
+    }
     // A right that spares stream tables cannot be granted any more.
     const uint8_t sparing = user.own(kEveryRelation) & user.sparing_streams;
     grant(user.own(kEveryRelation) & ~sparing, "");
@@ -400,23 +430,21 @@ class Writer {
       grant(sparing, " ON " + name_in_sql(state_, key));
     std::map<std::string, uint32_t> relations;  // In an order that does not depend on their ids.
     for (const uint32_t id : std::views::keys(user.rights)) {
-      if (const auto key = state_.name_of(id); key && !left_out_.contains(id)) relations[*key] = id;
+      if (const auto key = state_.name_of(id); key && !script_.left_out.contains(id)) relations[*key] = id;
     }
     for (const auto& [schema, def] : state_.schemas)
       grant(user.own(def->id) & ~catalog::kOwnsSchema, " ON SCHEMA " + quote_name(schema), true);
     for (const auto& [key, id] : relations) {
       uint8_t rights = user.own(id);
       if (user.owns(id)) rights &= ~(bit(Right::kOwn) | rights_of_owner(state_, key));
-      if (rights != 0 && is_held_back_by_authors(user, id)) {
-        note(fmt::format("The grant on {} to {} is left out, since it gives nothing.", key, user.name));
-      } else {
-        grant(rights, " ON " + name_in_sql(state_, key));
-      }
+      constexpr uint8_t kToRead = bit(Right::kRead) | bit(Right::kAdmin);
+      if ((rights & kToRead) != 0 && leaves_out_reading(id, key, user.name)) rights &= ~kToRead;
+      grant(rights, " ON " + name_in_sql(state_, key));
     }
     if (user.creates_views && (user.own(SchemaDef::kFirstPublicId) & SchemaDef::kCreate) == 0 &&
         !state_.all_create_views)
-      doubt(fmt::format("User {} may create views in public, but no tables. GRANT CREATE would allow both.",
-                        user.name));
+      script_.doubt(fmt::format(
+          "User {} may create views in public, but no tables. GRANT CREATE would allow both.", user.name));
     if (script_.sql.size() > size_before) script_.sql.insert(size_before, "\n");
   }
 
@@ -424,11 +452,16 @@ class Writer {
   std::shared_ptr<const catalog::State> open_state_;  // For binding: it has no users.
   std::vector<VirtualTable> no_tables_;
   std::map<std::string, std::string> settings_;
-  std::set<uint32_t> left_out_;
   Script script_;
 };
 
 }  // namespace
+
+void Script::note(const std::string& sentence) {
+  sql += fmt::format("\n-- {}\n", absl::StrReplaceAll(sentence, {{"\n", " "}, {"\r", " "}}));
+}
+
+void Script::doubt(std::string sentence) { note(doubts.emplace_back(std::move(sentence))); }
 
 Script script_for(const catalog::State& state) { return Writer(state).write(); }
 

@@ -109,6 +109,8 @@ class Rebuilder {
     } else if (const auto* append = std::get_if<Append>(&plan_.source)) {
       for (const Subplan& input : append->inputs) input->add(selection(*input, needed));
     } else {
+      if (auto* opaque = std::get_if<Opaque>(&plan_.source); opaque && opaque->open_for)
+        opaque->open = opaque->open_for(needed);
       return false;
     }
     Schema kept;

@@ -39,6 +39,11 @@ TextSpan Tokens::call_at(size_t location) const {
   return {location, tokens_[end_of_item(open)].span.end};
 }
 
+std::optional<TextSpan> Tokens::table_before(size_t location) const {
+  const Token& before = tokens_.at(place_of(location) - 1);
+  return before.kind == PG_QUERY__TOKEN__TABLE ? std::optional(before.span) : std::nullopt;
+}
+
 TextSpan Tokens::using_from(size_t location) const {
   size_t open = place_of(location) + 1;
   while (tokens_.at(open).kind != '(' || tokens_[open - 1].kind != PG_QUERY__TOKEN__USING) ++open;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ class Tokens {
   // The name that begins here, with up to `parts` parts.
   TextSpan name_at(size_t location, size_t parts = SIZE_MAX) const;
   TextSpan call_at(size_t location) const;
+  // The word TABLE, if it comes just before the name that begins here.
+  std::optional<TextSpan> table_before(size_t location) const;
   // What is inside the brackets of the first USING (...) from here on.
   TextSpan using_from(size_t location) const;
 

@@ -71,6 +71,8 @@ struct Opaque {
   std::function<std::unique_ptr<Stream>(Run&)> open;
   bool endless = false;
   std::shared_ptr<const catalog::ReferenceTable> reference_table;  // If the rows are such a table's.
+  // If given, it replaces `open` with one that may leave out the values of the other columns.
+  std::function<decltype(open)(const std::set<uint32_t>& needed)> open_for;
 };
 
 using Source =

@@ -651,9 +651,14 @@ Batch batch_of(const Definition& definition, const Table& rows) {
 // On a worker, since a cluster may have thousands of views.
 Task<Batch> read(const Definition& definition, const Services& services, const query::Viewer& viewer) {
   return offload(services.runtime, Priority::kScan, [definition, viewer, system = services.queries.tables()] {
-    return batch_of(definition,
-                    definition.rows({*viewer.catalog, relations_of(viewer, system), viewer.user,
-                                     namespaces_of(viewer), role_oids(*viewer.catalog), viewer.settings}));
+    const bool needs_definitions = std::ranges::any_of(definition.columns, [&](const Field& column) {
+      return (column.name == "definition" || column.name == "reldefinition") &&
+             !viewer.unused_columns.contains(column.name);
+    });
+    return batch_of(
+        definition,
+        definition.rows({*viewer.catalog, relations_of(viewer, system, needs_definitions), viewer.user,
+                         namespaces_of(viewer), role_oids(*viewer.catalog), viewer.settings}));
   });
 }
 

@@ -7,6 +7,7 @@
 #include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
 #include "format/print.h"
+#include "query/bind/stored_text.h"
 
 namespace millrace::server::pg {
 namespace {
@@ -194,7 +195,8 @@ std::map<std::string, Namespace> namespaces_of(const query::Viewer& viewer) {
   return all;
 }
 
-std::vector<Relation> relations_of(const query::Viewer& viewer, std::span<const query::VirtualTable> system) {
+std::vector<Relation> relations_of(const query::Viewer& viewer, std::span<const query::VirtualTable> system,
+                                   bool needs_definitions) {
   using enum Relation::Kind;
   const catalog::State& state = *viewer.catalog;
   std::vector<Relation> all;
@@ -213,6 +215,8 @@ std::vector<Relation> relations_of(const query::Viewer& viewer, std::span<const 
     relation.privileges = privileges_of(state, id, table);
     relation.owner = shown_owner(state, id);
     if (relation.oid == oid_of(id)) {
+      if (needs_definitions && relation.kind != kTable)
+        relation.definition = query::definition_of(state, id, viewer.search_path);
       relation.comments = comments_on(state, id);
       add_row_security(viewer, id, relation);
       relation.sources = sources_of(state, relation.key_in_catalog);
@@ -238,11 +242,10 @@ std::vector<Relation> relations_of(const query::Viewer& viewer, std::span<const 
   for (const auto& [key, view] : state.views) {
     Schema columns = view->columns;
     columns.push_back({"window_status", {TypeId::kText}});
-    add({oid_of(view->id), "", key, kMaterializedView, std::move(columns), {}, "", view->sql}, view->id,
-        view->table);
+    add({oid_of(view->id), "", key, kMaterializedView, std::move(columns)}, view->id, view->table);
   }
   for (const auto& [key, view] : state.plain_views)
-    add({oid_of(view->id), "", key, kView, view->columns, {}, "", view->sql}, view->id);
+    add({oid_of(view->id), "", key, kView, view->columns}, view->id);
   for (int64_t oid = kFirstSystemOid; const query::VirtualTable& table : system) {
     all.push_back({oid++, table.schema, table.name, kView, table.columns});
   }

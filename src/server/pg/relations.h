@@ -61,7 +61,8 @@ struct Relation {
 std::map<std::string, int64_t> role_oids(const catalog::State& state);
 // By name.
 std::map<std::string, Namespace> namespaces_of(const query::Viewer& viewer);
-// Those that the viewer has a right on.
-std::vector<Relation> relations_of(const query::Viewer& viewer, std::span<const query::VirtualTable> system);
+// Those that the viewer has a right on. The definitions of views cost a parse of each.
+std::vector<Relation> relations_of(const query::Viewer& viewer, std::span<const query::VirtualTable> system,
+                                   bool needs_definitions);
 
 }  // namespace millrace::server::pg

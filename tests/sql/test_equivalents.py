@@ -1,0 +1,71 @@
+"""Two ways of asking for the same thing give the same answer."""
+
+import random
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.meters import Meters, reading
+from harness.postgres import ask
+
+# Nights on which the clocks change by an hour, by half an hour, and at midnight.
+NIGHTS = [("Europe/Berlin", "2025-10-26"), ("Europe/Berlin", "2025-03-30"),
+          ("America/New_York", "2025-11-02"), ("Australia/Lord_Howe", "2025-04-06"),
+          ("Atlantic/Azores", "2025-10-26"), ("America/Havana", "2025-11-02")]
+
+
+@pytest.mark.parametrize("zone, day", NIGHTS)
+def test_time_bucket_has_the_edges_of_tumble(shared_cluster: Cluster, zone: str, day: str) -> None:
+    table, draw = Meters(shared_cluster[0], view=False, partitions=1).table, random.Random(zone + day)
+    with shared_cluster[0].connect() as session:
+        session.execute(f"""
+            INSERT INTO {table} (meter, ts) SELECT 1, timestamptz '{day}Z' + g * interval '5 minutes'
+            FROM generate_series(-400, 600) g""".encode())
+        for minutes in 15, 40, 45, 60, 90, 120, 420, 1440, 2880, None:
+            for offset in 0, 30, 150, draw.randrange(1440), (int(day[-2:]) - 1) % 28 * 1440 + 150:
+                width = f"'{minutes} minutes'" if minutes else "'1 month'"
+                origin = f"(timestamp '1970-01-01' + interval '{offset} minutes') AT TIME ZONE '{zone}'"
+                answer = ask(session, f"""
+                    SELECT count(*), min(ts) FILTER (
+                             WHERE time_bucket({width}, ts, '{zone}', {origin}) <> window_start)
+                    FROM TUMBLE({table}, ts, {width}, zone => '{zone}', "offset" => '{offset} minutes')""")
+                assert answer.rows == [("1001", "NULL")], (width, offset, answer.message)
+
+
+def test_copy_of_a_relation_is_copy_of_its_select(shared_cluster: Cluster) -> None:
+    meters, draw = Meters(shared_cluster[0], partitions=1), random.Random(1)
+    meters.save(*(reading(meter, meter, meter * 2, note=f"n{meter}") for meter in range(5)))
+    values = ["meter", "ts", "kw", "note", "kw * 2", "meter + 7", "upper(note)", "1"]
+    relations = [meters.table, meters.view]
+    with shared_cluster[0].connect() as session:
+        def copied(source: str) -> list[bytes]:
+            with session.cursor().copy(f"COPY {source} TO STDOUT (FORMAT csv, HEADER)".encode()) as copy:
+                return sorted(map(bytes, copy))
+
+        for number in range(12):
+            chosen = draw.sample(values, draw.randint(1, len(values)))
+            shown = ", ".join(f"{value} AS c{place}" for place, value in enumerate(chosen))
+            relations.append(f"{meters.table}_{number}")
+            session.execute(f"CREATE VIEW {relations[-1]} AS SELECT {shown} FROM {meters.table}".encode())
+        for relation in relations:
+            assert copied(relation) == copied(f"(SELECT * FROM {relation})")
+            names = [name for name, _ in ask(session, f"TABLE {relation}").columns]
+            listed = ", ".join(draw.sample(names, draw.randint(1, len(names))))
+            assert copied(f"{relation} ({listed})") == copied(f"(SELECT {listed} FROM {relation})")
+
+
+def test_a_shown_definition_gives_the_views_rows(cluster: Cluster) -> None:
+    meters = Meters(cluster[0], partitions=1)
+    meters.save(reading(1, 0, 5))
+    typed = f"CREATE VIEW total AS SELECT sum(kw) FROM {meters.table}"
+    shown = """SELECT definition FROM pg_views WHERE viewname = 'total' UNION ALL
+               SELECT definition FROM pg_matviews UNION ALL SELECT definition FROM millrace.views"""
+    with cluster[0].connect() as session:
+        session.execute(typed.encode())
+        assert ask(session, shown).rows[0] == (typed,)
+        for change in (f"CREATE SCHEMA old; ALTER TABLE {meters.table} SET SCHEMA old",
+                       f"CREATE TABLE {meters.table} (kw int); INSERT INTO {meters.table} VALUES (900)",
+                       f"SET search_path = old, public; ALTER TABLE {meters.table} RENAME TO kept"):
+            session.execute(change.encode())
+            queries = [text[text.index("SELECT"):] for text, in ask(session, shown).rows]
+            assert [ask(session, query).rows[0][-1] for query in queries] == ["5.000"] * 3, queries
