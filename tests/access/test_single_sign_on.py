@@ -2,6 +2,7 @@
 
 import asyncio
 import http.client
+import itertools
 import json
 import os
 import socket
@@ -190,6 +191,25 @@ def test_a_withdrawal_ends_what_a_token_began(cluster: Cluster, provider: Identi
         assert next_with(map(json.loads, response), type="error")["error"]["code"] in ("28P01", "28000")
 
 
+@pytest.mark.parametrize("withdrawal, undoing", [
+    ("REVOKE oidc_login FROM staff", "GRANT oidc_login TO staff"),
+    ("REVOKE staff FROM ann", "GRANT staff TO ann"),
+    ("ALTER SYSTEM SET oidc.user_claim = email", "ALTER SYSTEM RESET oidc.user_claim")])
+def test_a_withdrawal_that_is_undone_still_ends_a_subscription(
+        cluster: Cluster, provider: IdentityProvider, withdrawal: str, undoing: str) -> None:
+    meters, other = StrictMeters(cluster[0]), cluster[1]
+    admit_operator(cluster[0], provider)
+    as_boss(cluster[0], "CREATE ROLE staff IN ROLE oidc_login; CREATE USER ann IN ROLE staff, north")
+    token = provider.token("ann")
+    with stream(other, f"/v1/subscribe?view={meters.view}", bearer(token)) as response:
+        messages = map(json.loads, response)
+        next_with(messages, type="progress")  # Its next check comes with the next one.
+        as_boss(cluster[0], withdrawal)
+        as_boss(cluster[0], undoing)
+        assert next_with(itertools.islice(messages, 20), type="error")["error"]["code"] == "28P01"
+    assert who(other, token) == "ann"
+
+
 def test_unlocking_all_lets_members_in_but_no_role_and_nobody_who_was_barred(
         cluster: Cluster, provider: IdentityProvider) -> None:
     survivor, *lost = cluster.nodes
@@ -321,6 +341,24 @@ def test_a_withdrawn_key_stops_working_unasked(cluster: Cluster, provider: Ident
     assert [who(node, old) for node in cluster.nodes] == [OPERATOR] * 3
     provider.publish("second")
     eventually(lambda: [who(node, old) for node in cluster.nodes] == [401] * 3, seconds=60)
+
+
+def test_a_node_that_was_paused_asks_for_the_keys_before_it_accepts_a_token(
+        cluster: Cluster, provider: IdentityProvider) -> None:
+    admit_operator(cluster[0], provider)
+    old, paused = provider.token(OPERATOR), cluster[2]
+    assert who(paused, old) == OPERATOR
+    paused.pause()
+    provider.publish("second")
+    time.sleep(60)  # For which a withdrawn key may go on working.
+    provider.hang()  # So the node cannot learn of it before it answers.
+    with socket.create_connection(("127.0.0.1", paused.http_port)) as waiting:
+        waiting.sendall(f"GET /v1/views HTTP/1.1\r\nHost: localhost\r\n"
+                        f"Authorization: Bearer {old}\r\n\r\n".encode())
+        paused.resume()
+        assert waiting.recv(100).split()[1] in (b"401", b"503")
+    provider.resume()
+    eventually(lambda: who(paused, old) == 401 and who(paused, provider.token(OPERATOR)) == OPERATOR)
 
 
 @pytest.mark.parametrize("fail", [IdentityProvider.hang, IdentityProvider.close])

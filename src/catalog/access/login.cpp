@@ -27,12 +27,12 @@ void check_sign_on(const Login& login, const User& user, const State& state, Tim
     throw Error(sqlstate::kWrongPassword, "the token has expired; log in with a new one");
   if (login.sign_on->settings != state.settings)
     throw Error(sqlstate::kWrongPassword, "the settings of single sign-on have changed; log in again");
-  // A node may never see a lock that is soon lifted.
+  if (!may_sign_on(state, user.name))
+    throw Error(sqlstate::kWrongPassword, "user \"{}\" is no member of {}", user.name, kOidcRole);
+  // A login may never see any of those changes, or a lock, if it is soon undone.
   if (login.first_revocations != user.revocations)
     throw Error(sqlstate::kWrongPassword, "the logins of user \"{}\" have been revoked; log in again",
                 user.name);
-  if (!may_sign_on(state, user.name))
-    throw Error(sqlstate::kWrongPassword, "user \"{}\" is no member of {}", user.name, kOidcRole);
 }
 
 }  // namespace

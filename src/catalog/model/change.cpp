@@ -215,6 +215,7 @@ Result<State> changed(State state, const Change& change, uint32_t layout) {
         state.schemas != before.schemas)
       forget_all_about_dropped(state);
     if (state.users != before.users) inherit_rights(state);
+    revoke_sign_ons(before, state);
     if (layout < 3) return state;
     if (together == nullptr || layout < 9) remember_lost_owners(before, change, state);
     if (together != nullptr && layout >= 7) check_effects(before, *together, state);

@@ -84,4 +84,16 @@ bool may_sign_on(const State& state, std::string_view user) {
   return user != kOidcRole && std::ranges::count(roles_of(state, user), kOidcRole, &User::name) > 0;
 }
 
+void revoke_sign_ons(const State& before, State& state) {
+  if (state.layout < 9 || !before.users.contains(kOidcRole)) return;
+  const bool are_settings_same = state.settings == before.settings;
+  if (are_settings_same && state.users == before.users) return;
+  for (auto& [name, user] : state.users) {
+    if (!may_sign_on(before, name) || (are_settings_same && may_sign_on(state, name))) continue;
+    User revoked = *user;
+    ++revoked.revocations;
+    user = std::make_shared<const User>(std::move(revoked));
+  }
+}
+
 }  // namespace millrace::catalog

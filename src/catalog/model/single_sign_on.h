@@ -36,5 +36,8 @@ void add_oidc_role_for(State& state, const Step& step);
 
 // Whether the user is a member of kOidcRole, also through other roles.
 bool may_sign_on(const State& state, std::string_view user);
+// Revokes the logins of those who have lost that role, or of all its members if the settings have changed. A
+// login that checks only after the change has been undone could not tell otherwise.
+void revoke_sign_ons(const State& before, State& state);
 
 }  // namespace millrace::catalog

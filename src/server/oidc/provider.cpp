@@ -11,6 +11,8 @@ namespace {
 // A key that the provider withdraws stops working within a period and two requests.
 constexpr Duration kFetchPeriod = 15s;
 constexpr Duration kRequestTimeMax = 10s;
+// One fetch and the next together take less, so only a node that has been paused gets past it.
+constexpr Duration kUnaskedMax = 45s;
 // However many tokens name unknown keys.
 constexpr Duration kFetchGapMin = 1s;
 constexpr Duration kLoginPatience = 5s;
@@ -49,7 +51,7 @@ Provider::Provider(Rpc& rpc, catalog::Service& catalog)
       fetch_calls_(runtime_, "oidc-keys", 2),
       redeem_calls_(runtime_, "oidc-sign-in", kRedeemThreads),
       handler_(rpc.serve<KeysRequest>([this](Caller /*caller*/, KeysRequest request) -> Task<PublishedKeys> {
-        co_return request.issuer == known_.issuer ? known_.published : PublishedKeys();
+        co_return request.issuer == known_.issuer && !is_overdue() ? known_.published : PublishedKeys();
       })) {
   following_.spawn(follow_catalog());
 }
@@ -69,6 +71,7 @@ void Provider::adopt_settings() {
   fetching_.cancel();
   known_ = {settings().issuer};
   failure_.clear();
+  asked_at_ = runtime_.now();
   if (known_.issuer.empty()) return;
   fetching_.spawn(fetch_forever());
   fetching_.spawn(borrow_keys());
@@ -115,6 +118,7 @@ Task<> Provider::fetch_forever() {
     }
     if (!failure_.empty()) co_await borrow_keys();
     fetches_ended_ = fetches_begun_;
+    asked_at_ = began;
     fetched_.notify();
     if (fetches_wanted_ <= fetches_begun_) co_await wanted_.wait_until(began + kFetchPeriod);
     co_await sleep(runtime_, began + kFetchGapMin - runtime_.now());
@@ -146,12 +150,16 @@ Task<> Provider::fetch_again(std::function<bool()> is_found) {
   }
 }
 
+bool Provider::is_overdue() const { return runtime_.now() > asked_at_ + kUnaskedMax; }
+
 Error Provider::unreachable() const {
   return {sqlstate::kUnavailable, "the identity provider {} cannot be used: {}", known_.issuer,
           failure_.empty() ? "it does not answer" : failure_};
 }
 
 Task<Identity> Provider::identify(std::string token, catalog::SystemSettings settings) {
+  if (is_overdue()) co_await fetch_again([this] { return !is_overdue(); });
+  if (is_overdue()) throw unreachable();
   const std::string hash = catalog::sha256(token);
   if (const auto found = accepted_.find(hash); found != accepted_.end()) {
     if (runtime_.wall_time() < found->second.expiry) co_return found->second;

@@ -48,6 +48,8 @@ class Provider {
   Task<> borrow_keys();
   // Waits a few seconds for a fetch that begins after this call, or until what is wanted has come otherwise.
   Task<> fetch_again(std::function<bool()> is_found);
+  // Whether it has not asked the provider for so long that a withdrawn key would outlast its minute.
+  bool is_overdue() const;
   Error unreachable() const;
   Task<Identity> identify(std::string token, catalog::SystemSettings settings);
 
@@ -57,6 +59,7 @@ class Provider {
   catalog::SystemSettings adopted_;
   Knowledge known_;
   std::string failure_;  // Of the last fetch.
+  Instant asked_at_;     // When the last fetch that has ended began, or else when the issuer was set.
   // Tokens that the present keys and settings have accepted, by their hashes.
   std::unordered_map<std::string, Identity> accepted_;
   uint64_t fetches_begun_ = 0;
