@@ -304,6 +304,20 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement, bool 
   co_return co_await run_execute(session, std::move(statement), false);
 }
 
+// A commit that has been sent is not cancelled.
+Task<ExecutionPtr> until_deadline(SessionState& session, Task<ExecutionPtr> work) {
+  return within(session.engine.runtime(), session.deadline(), std::move(work),
+                [&session, commits = session.commits] { return session.commits == commits; });
+}
+
+// Binding can bring a newer catalog, as to a node that was cut off.
+Task<ExecutionPtr> run_by_latest_limits(SessionState& session, Command& command) {
+  const std::optional<Duration> time_limit = session.limits.statement_time;
+  session.renew_limits();
+  if (session.limits.statement_time == time_limit) return command.run(session);
+  return until_deadline(session, command.run(session));
+}
+
 Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared, ParameterSets sets,
                                 std::vector<Column> later_parameters) {
   Environment environment = environment_of(session);
@@ -326,7 +340,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   if (!is(&prepared.statement.tree(), PG_QUERY__NODE__NODE_CALL_STMT))
     co_await isolate_cursors(session, bound->binder.environment);
   co_await session.audit.note_bound(prepared.statement.tree(), bound->binder.environment);
-  ExecutionPtr execution = co_await bound->command.run(session);
+  ExecutionPtr execution = co_await run_by_latest_limits(session, bound->command);
   if (*bound->binder.environment.context.has_used_now) session.effects.note_use_of_now();
   if (session.audit.finish(session.has_changes())) co_await session.audit.saved();
   co_return execution;
@@ -357,6 +371,11 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
   }
 }
 
+Task<ExecutionPtr> run_within_limits(SessionState& session, Prepared prepared, ParameterSets sets) {
+  co_await session.confirm_limits();
+  co_return co_await until_deadline(session, run(session, std::move(prepared), std::move(sets)));
+}
+
 Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets sets) {
   Runtime& runtime = session.engine.runtime();
   session.note_statement();
@@ -364,8 +383,7 @@ Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets
   session.running.begin(prepared.statement);
   session.activity.start(prepared.statement, runtime.wall_time());
   runtime.metrics()["sql_statements_total"] += std::ssize(sets);
-  return within(runtime, session.deadline(), run(session, std::move(prepared), std::move(sets)),
-                [&session, commits = session.commits] { return session.commits == commits; });
+  return run_within_limits(session, std::move(prepared), std::move(sets));
 }
 
 }  // namespace

@@ -1,17 +1,20 @@
 """Limits that a user cannot lift, and the log that says who cost what."""
 
+import asyncio
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from typing import Any
 
+import asyncpg
 import psycopg
 import pytest
-from psycopg import errors
+from psycopg import errors, pq
 
 from harness.cluster import Cluster, eventually
 from harness.logins import basic
 from harness.meters import at
-from harness.staff import Staff
+from harness.staff import Staff, windows
 
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000)"
 TIME = "millrace.max_statement_time"
@@ -75,6 +78,65 @@ def test_the_time_limit_holds_for_all_batches_and_fetches_together(cluster: Clus
             while time.monotonic() - began < 15:
                 ann.execute("FETCH 1 FROM busy")
         assert ann.execute("FETCH ALL FROM idle").rowcount == 19999
+
+
+@pytest.mark.parametrize("statement", [ENDLESS, "FETCH 1 FROM c"])
+def test_a_node_that_was_paused_goes_by_the_new_limit(cluster: Cluster, statement: str) -> None:
+    staff = Staff(cluster)
+    for paused in 1, 2:
+        with staff.connect("ann", paused) as ann:
+            ann.execute(f"SET statement_timeout = '20s'; DECLARE c CURSOR WITH HOLD FOR {ENDLESS}".encode())
+            cluster[paused].pause()
+            eventually(lambda: staff.refusal(f"ALTER USER ann SET {TIME} = '200ms'") is None)
+            ann.pgconn.send_query(statement.encode())
+            began = time.monotonic()
+            cluster[paused].resume()
+            result = ann.pgconn.get_result()
+            assert result and result.error_field(pq.DiagnosticField.SQLSTATE) == b"57014"
+            assert time.monotonic() - began < 20
+            assert ann.pgconn.get_result() is None
+        eventually(lambda: staff.refusal(f"ALTER USER ann RESET {TIME}") is None)
+
+
+def test_a_suspended_portal_goes_on_by_the_new_limit(cluster: Cluster) -> None:
+    staff = Staff(cluster)
+
+    async def fetch_twice() -> float:
+        ann = await asyncpg.connect(host="127.0.0.1", port=cluster[1].sql_port, database="millrace",
+                                    user="ann", password="ann")
+        await ann.execute("SET statement_timeout = '20s'")
+        async with ann.transaction():
+            portal = await ann.cursor("SELECT n FROM generate_series(1, 1000000000000) n WHERE n / 9 = 0")
+            await portal.fetch(1)
+            staff.run(f"ALTER USER ann SET {TIME} = '200ms'")
+            began = time.monotonic()
+            with pytest.raises(asyncpg.QueryCanceledError):
+                await portal.fetch(100)
+        await ann.close()
+        return time.monotonic() - began
+
+    assert asyncio.run(fetch_twice()) < 20
+
+
+@pytest.mark.parametrize("query", [
+    """SELECT name FROM subscribe('by_meter', 'final', since => '{since}') s
+       LEFT JOIN AS_OF(places, s.window_start) p ON p.meter = s.value LIMIT 2""",
+    """SELECT max(n) FROM (SELECT value FROM subscribe('by_meter', 'final', since => '{since}') LIMIT 2) s,
+       generate_series(1, 3) n"""], ids=["with a dimension", "inside a query"])
+def test_a_subscription_holds_no_place_while_it_waits(cluster: Cluster, query: str) -> None:
+    staff = Staff(cluster)
+    staff.run(f"""GRANT read TO ann; ALTER USER ann SET millrace.max_queries = 1;
+                  CREATE MATERIALIZED VIEW by_meter AS {windows(value="max(meter)")}""")
+    staff.run(f"INSERT INTO readings VALUES (1, '{at(0)}', 5); CALL seal('readings', '{at(60)}')")
+    with staff.connect("ann") as first, ThreadPoolExecutor() as pool:
+        waiting = pool.submit(first.execute, query.format(since=at(0)).encode())
+        try:
+            eventually(lambda: staff.run("""SELECT 1 FROM pg_stat_activity
+                                            WHERE usename = 'ann' AND state = 'active'"""))
+            assert staff.refusal("SET statement_timeout = '15s'; SELECT 1", "ann") is None
+        finally:
+            staff.run(f"INSERT INTO readings VALUES (1, '{at(60)}', 5); CALL seal('readings', '{at(120)}')")
+        assert waiting.result().fetchall() in ([(None,)] * 2, [(3,)])
 
 
 def test_a_query_that_names_a_subscription_holds_a_place(cluster: Cluster) -> None:
@@ -150,6 +212,27 @@ def test_the_log_has_each_statement_of_every_node_without_constants(cluster: Clu
     assert staff.run(everybody) == [(3, 3)]
     staff.run("DROP USER bob; CREATE USER bob PASSWORD 'bob'")
     assert staff.run("TABLE millrace.query_log", "bob") == []
+
+
+def test_a_commit_that_fails_at_sync_is_its_last_statements_failure(cluster: Cluster) -> None:
+    staff = Staff(cluster)
+    staff.run("CREATE TABLE once (n int PRIMARY KEY); GRANT ALL ON once TO ann")
+    with closing(staff.connect("ann")) as session:
+        ann = session.pgconn
+        ann.nonblocking = 0
+        ann.enter_pipeline_mode()
+        ann.send_query_params(b"INSERT INTO once VALUES (1)", None)
+        ann.send_flush_request()
+        ann.flush()
+        inserted = ann.get_result()
+        assert inserted and inserted.command_tuples == 1 and ann.get_result() is None
+        staff.run("INSERT INTO once VALUES (1)")
+        ann.pipeline_sync()
+        failure = ann.get_result()
+        code = failure and failure.error_field(pq.DiagnosticField.SQLSTATE)
+        assert code
+    logged = staff.run("SELECT left(query, 6), error_code FROM millrace.query_log", "ann")
+    assert logged == [("INSERT", code.decode())]
 
 
 def test_a_cancelled_query_shows_what_it_cost_on_another_node(cluster: Cluster) -> None:

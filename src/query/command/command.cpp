@@ -7,6 +7,7 @@
 #include "query/command/publications.h"
 #include "query/command/schemas.h"
 #include "query/command/system_settings.h"
+#include "query/deadline.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -63,6 +64,12 @@ void SessionState::renew_limits() {
   if (std::exchange(limits_version, state->version) != state->version)
     limits = Limits::of(*state, login.user);
   settings.show_limits(limits.settings);  // A rollback may have brought back older ones.
+}
+
+Task<> SessionState::confirm_limits() {
+  // Until then the user's limit may be one that has been lifted.
+  co_await within(engine.runtime(), deadline(/*endless=*/true), engine.catalog.sync_if_out_of_touch());
+  renew_limits();
 }
 
 Command changing(const Environment& environment, std::vector<catalog::Step> steps, std::string tag) {

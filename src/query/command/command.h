@@ -77,6 +77,9 @@ struct Session::State {
   std::optional<Instant> deadline(bool endless = false) const;
   // By this node's copy of the catalog.
   void renew_limits();
+  // The same, once a node that has been paused has caught up. Call as a statement starts, or a portal goes
+  // on.
+  Task<> confirm_limits();
 
   void check_login() const {
     if (ended_by) throw Error(*ended_by);

@@ -102,9 +102,10 @@ class FetchExecution : public Execution {
 
   Task<> resume() override {
     session_.running.resume(logged_);
-    deadline_ = session_.deadline(cursor_->rows.is_endless());
     cursor_->is_fetching = true;
-    return cursor_->rows.check_rights();
+    co_await session_.confirm_limits();
+    deadline_ = session_.deadline(cursor_->rows.is_endless());
+    co_await cursor_->rows.check_rights();
   }
 
   Task<> run_job(Runtime& /*runtime*/, std::function<void()> work) override {

@@ -59,8 +59,9 @@ class QueryExecution : public Execution {
 
   Task<> resume() override {
     session_.running.resume(logged_);
+    co_await session_.confirm_limits();
     deadline_ = session_.deadline(rows_.is_endless());
-    return rows_.check_rights();
+    co_await rows_.check_rights();
   }
 
   void limit_rows(uint64_t rows) override { rows_.limit_rows(rows); }
@@ -119,22 +120,31 @@ void refuse_second_reads(Plan& plan) {
   });
 }
 
-bool is_live(const Plan& plan) {
+bool is_subscription(const Plan& plan) {
   const auto* source = std::get_if<Opaque>(&plan.source);
+  return source != nullptr && source->endless;
+}
+
+bool is_live(const Plan& plan) {
   const auto ends = [](const Op& op) {
     return std::holds_alternative<Limit>(op) && std::get<Limit>(op).ends();
   };
-  return source != nullptr && source->endless && std::ranges::none_of(plan.ops, ends);
+  return is_subscription(plan) && std::ranges::none_of(plan.ops, ends);
 }
 
-// Whether it has rows from more than subscriptions, constants and small tables.
+// Whether it has rows from more than subscriptions, their dimensions, constants and small tables.
 bool may_be_long(Plan& plan) {
-  bool may = false;
+  std::set<const Plan*> long_ones;
   for_each_source(plan, [&](const Plan& each) {
-    may |= std::holds_alternative<TableScan>(each.source) || std::holds_alternative<ViewScan>(each.source) ||
-           std::holds_alternative<Series>(each.source) || std::holds_alternative<Recursion>(each.source);
+    if (std::holds_alternative<TableScan>(each.source) || std::holds_alternative<ViewScan>(each.source) ||
+        std::holds_alternative<Series>(each.source) || std::holds_alternative<Recursion>(each.source))
+      long_ones.insert(&each);
+    if (!is_subscription(each)) return;
+    for (const Op& op : each.ops) {
+      if (const auto* lookup = std::get_if<Lookup>(&op)) long_ones.erase(&*lookup->table);
+    }
   });
-  return may;
+  return !long_ones.empty();
 }
 
 // An error does not say whose expression failed, and a view's or policy's own may have met a row that it
@@ -224,6 +234,10 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
   });
   // What follows the LIMIT of a subscription may be a query like any other.
   traits_.is_counted |= traits_.endless && !is_live(*plan_) && may_be_long(*plan_);
+  run_.leave_place = [this] {
+    if (is_reading_) session_.running.leave_place();
+  };
+  run_.take_place = [this] { return take_place(); };
   for (const partition::TableId table : tables_) session.effects.note_read(table);
   if (const QueryLog::EntryPtr& logged = session.running.entry()) logged->hides_rows |= traits_.hides_rows;
   session.rowsets.push_back(this);
@@ -312,8 +326,7 @@ Task<std::optional<Batch>> Rowset::next() {
   std::optional<Batch> batch;
   std::optional<Error> failure;
   try {
-    if (traits_.is_counted && session_.limits.queries)
-      co_await session_.running.take_place(*session_.limits.queries);
+    co_await take_place();
     if (!rows) rows = co_await start();
     if (traits_.heavy) turn = co_await run_.engine.admission.enter(run_.memory->allowance().user);
     run_.waited_for_turn = run_.engine.runtime().now() - asked_at;
@@ -330,6 +343,11 @@ Task<std::optional<Batch>> Rowset::next() {
   interrupted_ = false;
   if (batch) rows_ = std::move(rows);
   co_return batch;
+}
+
+Task<> Rowset::take_place() {
+  if (is_reading_ && traits_.is_counted && session_.limits.queries)
+    co_await session_.running.take_place(*session_.limits.queries);
 }
 
 // The user's limit holds for all of a query's work together, however many batches and fetches it is cut into.

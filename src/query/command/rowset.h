@@ -61,6 +61,7 @@ class Rowset {
   };
 
   SessionMemory::Held memory_for(const KeptTable& table) const;
+  Task<> take_place();
   Task<std::optional<Batch>> pull(Stream& rows);
   Task<std::unique_ptr<Stream>> start();
   Task<std::optional<Batch>> try_out_of_turn(Plan plan);

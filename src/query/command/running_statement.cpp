@@ -27,10 +27,15 @@ void RunningStatement::resume(QueryLog::EntryPtr entry) {
   began_at_ = engine_.runtime().now();
 }
 
+void RunningStatement::resume_last() {
+  if (!entry_) resume(last_.lock());
+}
+
 void RunningStatement::end() {
   prepared_.reset();
   place_.reset();
   if (!entry_) return;
+  last_ = entry_;
   entry_->took += engine_.runtime().now() - began_at_;
   engine_.log.list({login_.user, login_.incarnation.value_or(0)}, std::exchange(entry_, nullptr));
 }

@@ -18,6 +18,9 @@ class RunningStatement {
   // For a portal that is asked for more rows.
   void resume(QueryLog::EntryPtr entry);
 
+  // For a commit that fails after its last statement has ended. That one is then the one that fails.
+  void resume_last();
+
   void end();
   // An error outside any statement, as in the syntax of one, gets an entry without a text.
   void fail(const Error& error);
@@ -30,12 +33,15 @@ class RunningStatement {
   // Waits until the user has fewer than so many other queries running on this node. The place is held until
   // the statement ends, so neither its own next query nor an idle cursor can block it.
   Task<> take_place(size_t queries_max);
+  // For a statement that waits for a subscription's events.
+  void leave_place() { place_.reset(); }
 
  private:
   Engine& engine_;
   const catalog::Login& login_;
   std::optional<Statement> prepared_;
   QueryLog::EntryPtr entry_;
+  std::weak_ptr<QueryLog::Entry> last_;
   Instant began_at_;
   Admission::Turn place_;
 };

@@ -168,7 +168,6 @@ void SessionState::check_not_aborted(const Node& statement) const {
 }
 
 void SessionState::note_statement() {
-  renew_limits();
   in_transaction() ? effects.end_statement() : effects.end_transaction();
   statement_began = text_arrived.value_or(engine.runtime().wall_time());
   if (current && std::exchange(current->begins_anew, false)) current->began = statement_began;
@@ -317,7 +316,12 @@ Task<> Session::commit_group() {
   state_->text_arrived.reset();
   state_->effects.end_statement();
   if (state_->block) co_return;
-  co_await commit_transaction(*state_);
+  try {
+    co_await commit_transaction(*state_);
+  } catch (const Error&) {
+    state_->running.resume_last();
+    throw;
+  }
   state_->effects.end_transaction();
 }
 

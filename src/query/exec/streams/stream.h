@@ -35,6 +35,9 @@ struct Run {
   std::optional<Error> eviction;     // Of one of its subscriptions. No row that is at hand may then be given.
   // When its subscription last had events to work on. Nothing while that waits for more.
   std::optional<Instant> working_since;
+  // While it waits, it has no place among its user's queries.
+  std::function<void()> leave_place = [] {};
+  std::function<Task<>()> take_place = []() -> Task<> { co_return; };
 };
 
 // Lives on the event loop, and leaves real work to the workers.

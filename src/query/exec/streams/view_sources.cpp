@@ -207,7 +207,9 @@ class SubscriptionStream : public Stream {
   Task<std::optional<Batch>> next() override {
     while (ready_.empty()) {
       run_.working_since.reset();
+      run_.leave_place();
       std::vector<window::EventPtr> events = co_await subscription_->next();
+      co_await run_.take_place();
       co_await run_.rights->check();
       run_.working_since = run_.engine.runtime().now();
       window::hide_records(events, *run_.rights);
