@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import START, StrictMeters, at, next_with, reading, retention_from, subscribe
+from harness.meters import START, Meters, StrictMeters, at, next_with, reading, retention_from, subscribe
 
 
 def test_only_present_views_hold_retention(cluster: Cluster) -> None:
@@ -56,6 +56,23 @@ def test_a_view_whose_current_window_is_cut_warns_and_holds_nothing_for_it(
     meters.save(reading(2, 3000), feed="f", progress=at(3100))
     node.sql(f"ALTER TABLE {meters.table} SET ({retention_from(2400)})")
     eventually(lambda: node.sql(f"SELECT meter FROM {meters.table}") == [(2,)], 120)
+
+
+def test_a_window_that_is_cut_never_comes_as_an_empty_final(cluster: Cluster) -> None:
+    node = cluster[0]
+    meters = Meters(node, view=False)
+    meters.save(reading(1, 1), reading(1, 2000), feed="f", progress=at(2020))
+    node.sql(f"ALTER TABLE {meters.table} SET ({retention_from(600)})")
+    eventually(lambda: meters.count() == 1)
+    meters.create_view("long", "HOP({table}, ts, '10 seconds', '1 hour')")
+    with subscribe(node, view="long", emit="final") as messages:
+        next_with(messages, final_through=at(2020))
+        meters.save(reading(2, 2001))
+        next_with(messages, type="changed")  # Now it has a cursor, which a quiet view would keep fresh.
+        meters.save(reading(1, 2025), feed="f", progress=at(2040))
+        told = list(itertools.takewhile(lambda message: message.get("final_through") != at(2040), messages))
+        told += itertools.islice(messages, 2)
+    assert [message for message in told if message["type"] not in ("progress", "changed")] == []
 
 
 def test_a_subscriber_gets_nothing_of_a_current_window_that_is_cut(cluster: Cluster) -> None:

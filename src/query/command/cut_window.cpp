@@ -34,14 +34,21 @@ Task<std::string> ask_clocks(partition::Router& router, const catalog::State& st
 
 }  // namespace
 
-Task<> warn_if_window_is_cut(SessionState& session, const catalog::State& state,
-                             const catalog::ViewDef& view) {
+Task<> check_current_window(SessionState& session, const catalog::State& state,
+                            const catalog::ViewDef& view) {
   if (catalog::is_draft_id(view.table)) co_return;
   Runtime& runtime = session.engine.runtime();
   try {
     const std::string warning = co_await within(runtime, runtime.now() + kClockPatience,
                                                 ask_clocks(session.engine.router(), state, view));
-    if (!warning.empty()) session.warn(Error(code::kWarning, "{}", warning));
+    if (warning.empty()) co_return;
+    if (const catalog::Views::Ptr old = state.views.find(view.id); old && view.reach > old->reach) {
+      throw Error(code::kWrongState,
+                  "with that longer within, {}. Its subscribers would miss the windows until then, so create "
+                  "another view instead",
+                  warning);
+    }
+    session.warn(Error(code::kWarning, "{}", warning));
   } catch (const Error& error) {
     if (!error.is(sqlstate::kCancelled) && !error.is(sqlstate::kUnavailable) &&
         !error.is(sqlstate::kUndefinedTable))

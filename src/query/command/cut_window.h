@@ -1,4 +1,4 @@
-// Tells whoever creates a view that retention has cut into its current window.
+// Tells whoever creates or replaces a view that retention has cut into its current window.
 #pragma once
 
 #include "query/command/command.h"
@@ -6,7 +6,7 @@
 namespace millrace::query {
 
 // It asks the clocks, and says nothing if they do not answer soon, since each read of the view warns too.
-Task<> warn_if_window_is_cut(SessionState& session, const catalog::State& state,
-                             const catalog::ViewDef& view);
+// Throws if `view` replaces one that looks less far back, whose subscribers would then miss windows.
+Task<> check_current_window(SessionState& session, const catalog::State& state, const catalog::ViewDef& view);
 
 }  // namespace millrace::query

@@ -232,8 +232,9 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {
     if (option.name == "retention") steps.push_back(give_retention(environment, view, option));
   }
-  if (!catalog::find(environment.catalog->views, view.name))
-    co_await warn_if_window_is_cut(session, *environment.catalog, view);
+  if (!catalog::find(environment.catalog->views, view.name) ||
+      (view.id != 0 && !repeats_fixed_view(*environment.catalog, view)))
+    co_await check_current_window(session, *environment.catalog, view);
   co_await change_catalog(session, environment, std::move(steps),
                           create.if_not_exists ? sqlstate::kDuplicateTable : "");
   co_return "CREATE MATERIALIZED VIEW";

@@ -21,6 +21,10 @@ SharedWindowVersion empty_window(TimeRange window, Status status) {
   return std::make_shared<WindowVersion>(WindowResult{window, status});
 }
 
+bool has_given_up(const ResultLog& result_log, Timestamp end) {
+  return end < result_log.revised_from() && !result_log.provisional().contains(end);
+}
+
 SentWindow::State state_after(bool has_failed) {
   return has_failed ? SentWindow::State::kInDoubt : SentWindow::State::kSent;
 }
@@ -405,31 +409,62 @@ Task<bool> Sender::send_revision(const ResultLog& result_log, Timestamp ends_aft
     co_await revise(revised, window_version);
     co_return true;
   }
-  // Windows that the result log has given up revising need only their revision numbers.
   for (auto& [end, revised] : provisional_) {
-    if (end < result_log.revised_from()) revised.window_version = nullptr;
+    if (!revised.window_version || !has_given_up(result_log, end)) continue;
+    if (revised.rows_as_of) revised.baseline = outbox_.backlog().baselines().keep(revised.window_version);
+    revised.window_version = nullptr;
   }
   co_return false;
 }
 
+std::optional<Timestamp> Sender::first_behind_erasure(const ResultLog& result_log, uint32_t erasure) const {
+  for (const auto& [end, revised] : provisional_) {
+    if (revised.rows_as_of.value_or(erasure) < erasure && has_given_up(result_log, end)) return end;
+  }
+  return std::nullopt;
+}
+
+Task<> Sender::withdraw_revision(Timestamp end, Status status) {
+  const Turns::Turn turn = co_await take_turn();
+  Revised& revised = provisional_.at(end);
+  const SharedWindowVersion had = revised.had();
+  if (revised.has_unknown_rows || (revised.rows_as_of && !had)) {
+    const Error error(
+        sqlstate::kUnavailable,
+        "provisional rows that this subscription has sent are void: drop those of open windows, "
+        "and resume from its last cursor");
+    outbox_.fail(error);
+    throw Error(error);
+  }
+  if (!had) co_return;
+  WindowResult none = slice_of(had->result, 0, 0);
+  none.error.reset();
+  none.status = status;
+  co_await revise(revised, std::make_shared<WindowVersion>(std::move(none)));
+  revised.window_version = nullptr;
+}
+
 Task<> Sender::withdraw_revisions() {
-  for (auto& [end, revised] : provisional_) {
-    if (!revised.window_version) continue;
-    WindowResult none = slice_of(revised.window_version->result, 0, 0);
-    none.error.reset();
-    const Turns::Turn turn = co_await take_turn();
-    co_await revise(revised, std::make_shared<WindowVersion>(std::move(none)));
-    revised.window_version = nullptr;
+  for (const auto& [end, revised] : provisional_) {
+    const SharedWindowVersion had = revised.had();
+    co_await withdraw_revision(end, had ? had->result.status : Status::kProvisional);
   }
 }
 
 Task<> Sender::revise(Revised& revised, SharedWindowVersion window_version) {
   Delivery delivery = delivery_of(window_version, revised.revision + 1, cursor_);
-  delivery.previous = revised.window_version;
-  if (delivery.previous || window_version->result.rows.rows > 0 || window_version->result.error) {
+  delivery.previous = revised.had();
+  revised.has_unknown_rows |= revised.rows_as_of && !delivery.previous;
+  const bool has_rows = window_version->result.rows.rows > 0;
+  if (delivery.previous || has_rows || window_version->result.error) {
     if ((co_await post(delivery, Priority::kRevision)).reach != Posted::Reach::kNothing)
       revised.revision = delivery.revision;
   }
+  if (!revised.has_unknown_rows) {
+    revised.rows_as_of =
+        has_rows && revised.revision > 0 ? std::optional(window_version->basis.restated) : std::nullopt;
+  }
+  revised.baseline = nullptr;
   revised.window_version = std::move(window_version);
 }
 

@@ -64,6 +64,11 @@ class Sender {
   // Sends the first provisional window that the subscriber has an older version of. False if there is none.
   // It passes over those that end by `ends_after`, or are from before the erasure with that number.
   Task<bool> send_revision(const ResultLog& result_log, Timestamp ends_after, uint32_t last_erasure);
+  // The result log revises only the newest open windows, and the subscriber keeps its rows of the others.
+  // This is the end of the first whose rows are from before the erasure with that number.
+  std::optional<Timestamp> first_behind_erasure(const ResultLog& result_log, uint32_t erasure) const;
+  // Removes the rows of an open window. If they are no longer known, it ends the subscription and throws.
+  Task<> withdraw_revision(Timestamp end, Status status);
   // Removes all the provisional rows that it has.
   Task<> withdraw_revisions();
 
@@ -106,8 +111,14 @@ class Sender {
 
  private:
   struct Revised {
+    // What the subscriber has. Null if that is nothing, or is no longer known.
+    SharedWindowVersion had() const { return baseline ? *baseline : window_version; }
+
     SharedWindowVersion window_version;
+    Baselines::Baseline baseline;  // In its place, once the window is no longer revised.
     uint32_t revision = 0;
+    std::optional<uint32_t> rows_as_of;  // The Basis::restated of the oldest rows that it may have.
+    bool has_unknown_rows = false;       // No revision can remove them.
   };
 
   // What has gone into the outbox for a window, or for one page of it.

@@ -217,6 +217,14 @@ bool ViewSubscription::lacks_loss() const {
          sender_.cursor().restated;
 }
 
+std::optional<Timestamp> ViewSubscription::first_behind_erasure() const {
+  return sender_.first_behind_erasure(channel_->result_log(), last_erasure(channel_->marks()));
+}
+
+bool ViewSubscription::has_followed(uint32_t restated) const {
+  return changes_ && changes_->followed() >= restated && !first_behind_erasure();
+}
+
 Task<> ViewSubscription::mend() {
   const partition::ClockState marks = (co_await latest_clock_reading(context_, view_->table())).marks;
   if (last_loss(marks.restatements.done, marks) <= sender_.cursor().restated) throw clock_is_behind();
@@ -242,6 +250,10 @@ Task<bool> ViewSubscription::step() {
       co_return true;
     }
     if (sender_.options().emit != Emit::kAll) co_return false;
+    if (const std::optional<Timestamp> end = first_behind_erasure()) {
+      co_await sender_.withdraw_revision(*end, Status::kIncomplete);
+      co_return true;
+    }
     // A window that progress may have passed is not revised, or a final would have to follow.
     co_return co_await sender_.send_revision(result_log, passed_through_, last_erasure_);
   }
@@ -315,6 +327,8 @@ bool ViewSubscription::needs_new_cursor() const {
       closed_through(view_->windows, through) <=
           std::max({*given, began_after_, sender_.cursor().former_rows_through}))
     return false;
+  // That window has had no message because retention had cut into it, and not for lack of rows.
+  if (view_->windows.last_ending_by(through).begin < sender_.retained_from()) return false;
   const std::shared_ptr<const catalog::State> state = context_.catalog.state();
   const partition::TablePtr table = catalog::find(state->tables, view_->table());
   if (!table) return false;
@@ -348,7 +362,7 @@ void ViewSubscription::report_progress() {
       progress.restatement = after_ ? std::max(after_->restated, after_->restating) : 0;
     return outbox_.add(render_notice(std::move(progress), sender_.options().json));
   }
-  if (needs_new_cursor()) channel_->changed().notify();
+  if (needs_new_cursor() || first_behind_erasure()) channel_->changed().notify();
   reported_through_ = sender_.cursor().through;
   const Timestamp closed = closed_through_ = std::max(closed_through_, channel_->result_log().through());
   const Timestamp through = closed_through(view_->windows, std::min(reported_through_, closed));

@@ -25,7 +25,7 @@ class ViewSubscription {
   void report_progress();
   partition::TableId table() const { return view_->table(); }
   // Whether all that it sends from now on has that restatement.
-  bool has_followed(uint32_t restated) const { return changes_ && changes_->followed() >= restated; }
+  bool has_followed(uint32_t restated) const;
   std::string cursor_suffix() const { return Cursor::suffix_for(began_after_, chose_beginning_); }
 
  private:
@@ -43,6 +43,7 @@ class ViewSubscription {
   Task<> move_to(SharedView successor);
   Task<> mend();
   bool lacks_loss() const;
+  std::optional<Timestamp> first_behind_erasure() const;
   Task<bool> step();
   Task<> send_final(SharedWindowVersion final, Priority priority, bool more_follows = false);
   Task<> send_live(SharedWindowVersion final);
