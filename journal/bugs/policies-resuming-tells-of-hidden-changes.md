@@ -15,7 +15,10 @@ Every `changed` message is widened to days, and cursors do not say how far a res
 
 A window that has failed needs care, since deleting a hidden row can mend it. So the cursor notes it, as it does a replaced query's windows, and such windows go by days too.
 
-**What stays.** With a cursor of over a minute ago, a user learns on which days the table has changed. A quiet view's last cursor is often that old. A window in which they have rows can be labelled `restated` for a hidden row's sake, as in a `SELECT`.
+A view on a view went by days at first. It now asks about its source, with its policy and its `WHERE` put in terms of the source's rows. The `WHERE` must go along, or an empty window would tell of a record that the view leaves out. That fails, and days remain, if either depends on an aggregate, on the upper view's window or on a top N.
+
+**What stays** (`policies-days`). With a cursor of over a minute ago, a user learns on which days the table has changed. A quiet view's last cursor is often that old. A window in which they have rows can be labelled `restated` for a hidden row's sake, as in a `SELECT`.
+A change of a small dimension is in no partition's log, so it goes by days too. To close these cases, the clock's history would have to keep, for as long as a cursor is good, the values that changed in every column that some policy may come to use. An erasure would then have to reach that history.
 
 | other way | against |
 |---|---|
@@ -26,4 +29,4 @@ A window that has failed needs care, since deleting a hidden row can mend it. So
 | Test the policy on the changed rows of the view | Two versions of one record would be mixed by the `max` that carries its columns, and the mix could fail a policy that one of them passes |
 | Put a digest of the visible rows in the cursor | It needs one for each window, and a cursor has a fixed size |
 
-**Tests.** `test_resuming_tells_nothing_of_changes_to_hidden_rows`, and `UnderAPolicy` in `window/tests`.
+**Tests.** `test_resuming_tells_nothing_of_changes_to_hidden_rows`, `test_a_view_on_a_view_tells_nothing_of_hidden_changes`, and `UnderAPolicy` in `window/tests`. `test_a_small_dimension_tells_nothing_of_hidden_changes` is expected to fail.

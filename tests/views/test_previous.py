@@ -6,6 +6,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
+import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
@@ -195,6 +196,39 @@ def test_the_empty_windows_within_reach_of_a_change_are_not_sent(cluster: Cluste
         windows = [next_with(messages, type="window") for _ in range(2)]
     assert [[row["used"] for row in window["rows"]] for window in windows] == [[1], [6]]
     assert node.metric("millrace_window_renderings_total") < 20
+
+
+def test_a_view_on_such_a_view_is_sent_only_the_windows_that_a_change_touches(
+        shared_cluster: Cluster) -> None:
+    node = shared_cluster[0]
+    meters = Meters(node, ", allowed_lateness = 'forever'", view=False)
+    node.sql(f"""CREATE MATERIALIZED VIEW {meters.table}_steps AS SELECT meter, r.ts, r.kw - p.kw AS used
+                 FROM {meters.table} r JOIN PREVIOUS({meters.table}, r.ts, '5 hours') p USING (meter);
+                 CREATE MATERIALIZED VIEW {meters.view} AS
+                 SELECT * FROM {meters.table}_steps WHERE used > 1""")
+    meters.save(reading(1, -20_000, 100), reading(1, -19_000, 107))
+    node.sql(f"CALL seal('{meters.table}', '{at(0)}')")
+    with subscribe(node, view=meters.view, emit="changes", since=at(-20_000)) as messages:
+        next_with(messages, type="window")
+        next_with(messages, final_through=at(0))
+        meters.save(reading(1, -19_999, 102))
+        told = (message for message in messages if message["type"] != "progress")
+        assert [[row["used"] for row in next(told).get("rows", [])] for _ in range(2)] == [[2], [5]]
+
+
+def test_a_replacement_cannot_look_further_back_than_the_records_go(shared_cluster: Cluster) -> None:
+    node = shared_cluster[0]
+    meters = Meters(node, view=False)
+    replace = f"""CREATE OR REPLACE MATERIALIZED VIEW {meters.view} AS SELECT meter, r.ts, r.kw - p.kw AS used
+                  FROM {meters.table} r JOIN PREVIOUS({meters.table}, r.ts, '%s') p USING (meter)"""
+    node.sql(replace % "10 seconds")
+    meters.save(reading(1, 1), reading(1, 1995, 1), reading(1, 2000, 3), feed="f", progress=at(2020))
+    node.sql(f"ALTER TABLE {meters.table} SET ({retention_from(600)})")
+    eventually(lambda: meters.count() == 2)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="longer within"):
+        node.sql(replace % "1 day")
+    assert warnings_of(node, replace % "20 seconds") == ""
+    assert node.sql(f"SELECT used FROM {meters.view}") == [(2,)]
 
 
 def test_empty_restated_windows_wait_for_no_worker(cluster: Cluster) -> None:

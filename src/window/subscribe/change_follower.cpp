@@ -237,10 +237,13 @@ Task<TouchedWindows> ChangeFollower::find_touched(uint32_t after, uint32_t throu
 }
 
 // A removal from a view of rows can reach thousands of windows. Each would get an empty message if this node
-// does not know what the subscriber has.
+// does not know what the subscriber has, and the oldest would only be announced.
 Task<> ChangeFollower::leave_out_unchanged(Restatement& restatement) {
-  if (!view_->def->is_of_rows()) co_return;
-  const EndSet doubted = restatement.to_read.within({.end = sender_.unknown_through() + 1us});
+  if (!view_->def->is_of_rows() || restatement.to_read.empty()) co_return;
+  const TimeRange all = restatement.to_read.hull();
+  const Timestamp announced_before = sender_.keeps_copy() ? all.begin : sender_.sent_even_if_empty(all).begin;
+  const EndSet doubted =
+      restatement.to_read.within({.end = std::max(sender_.unknown_through() + 1us, announced_before)});
   const EndSet reduced = changed({followed(), restatement.number}).reduced_ends();
   if (slides_in(in_both(doubted, reduced), *view_) <= kNeedlessWindowsMax) co_return;
   TouchedWindows found = co_await find_touched(followed(), restatement.number);

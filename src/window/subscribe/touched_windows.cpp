@@ -6,6 +6,7 @@
 #include "expr/rewrite.h"
 #include "partition/host/host.h"
 #include "window/definition/marks.h"
+#include "window/definition/stacking.h"
 #include "window/read/collected_changes.h"
 #include "window/read/group_states.h"
 
@@ -23,23 +24,46 @@ struct OnRecords {
   std::vector<Expr> values;
 };
 
-// Nothing if one record does not decide it. Each state of a view of rows is one value of its record.
-std::optional<OnRecords> on_records_of(const View& view, const Expr& policy) {
-  const ViewPlan& plan = view.plan;
-  const Expr on_groups = expr::rewrite(policy, [&](const Expr& node) {
-    return node.is_column() ? std::optional(plan.outputs.at(node.index)) : std::nullopt;
+Expr on_groups_of(const View& view, const Expr& policy) {
+  return expr::rewrite(policy, [&](const Expr& node) {
+    return node.is_column() ? std::optional(view.plan.outputs.at(node.index)) : std::nullopt;
   });
-  if (view.is_stacked() || expr::tells_equals_apart(on_groups)) return std::nullopt;
+}
+
+// What a column of the view's groups is of each of their records. Null if one record does not decide it. Each
+// state of a view of rows is one value of its record.
+const Expr* input_of(const View& view, uint32_t column) {
+  if (column < ViewPlan::kFirstKey) return nullptr;
+  const ViewPlan& plan = view.plan;
+  const size_t key = column - ViewPlan::kFirstKey;
+  if (key < plan.keys.size()) return &plan.keys[key];
+  return view.def->is_of_rows() ? &plan.states.at(key - plan.keys.size()).inputs.at(0) : nullptr;
+}
+
+// For a stacked view: the rows of its source that go into its visible rows, if one row decides that.
+std::optional<Expr> on_source_of(const View& view, const Expr& policy) {
+  const Expr on_groups = on_groups_of(view, policy);
+  const auto has_input = [&](uint32_t column) { return input_of(view, column) != nullptr; };
+  if (expr::tells_equals_apart(on_groups) || !std::ranges::all_of(expr::columns_used(on_groups), has_input))
+    return std::nullopt;
+  const Expr on_rows = expr::rewrite(on_groups, [&](const Expr& node) {
+    return node.is_column() ? std::optional(*input_of(view, node.index)) : std::nullopt;
+  });
+  return view.plan.filter ? expr::conjunction({*view.plan.filter, on_rows}) : on_rows;
+}
+
+// Nothing if one record does not decide it.
+std::optional<OnRecords> on_records_of(const View& view, const Expr& policy) {
+  const Expr on_groups = on_groups_of(view, policy);
+  if (expr::tells_equals_apart(on_groups)) return std::nullopt;
   std::vector<Expr> values;
   std::map<uint32_t, uint32_t> places{{ViewPlan::kWindowStart, 0}, {ViewPlan::kWindowEnd, 1}};
   for (const uint32_t column : expr::columns_used(on_groups)) {
     if (column < ViewPlan::kFirstKey) continue;
-    const size_t key = column - ViewPlan::kFirstKey;
-    if (key >= plan.keys.size() && !view.def->is_of_rows()) return std::nullopt;
-    const Expr& value =
-        key < plan.keys.size() ? plan.keys[key] : plan.states[key - plan.keys.size()].inputs[0];
-    const size_t place = std::ranges::find(values, value) - values.begin();
-    if (place == values.size()) values.push_back(value);
+    const Expr* value = input_of(view, column);
+    if (!value) return std::nullopt;
+    const size_t place = std::ranges::find(values, *value) - values.begin();
+    if (place == values.size()) values.push_back(*value);
     places[column] = ViewPlan::kFirstKey + place;
   }
   return OnRecords{expr::remap_columns(on_groups, [&](uint32_t column) { return places.at(column); }),
@@ -68,6 +92,17 @@ EndSet all_windows() {
   EndSet all;
   all.add(kUsableTime);
   return all;
+}
+
+// The windows of a stacked view that have any of these windows of its source inside them.
+EndSet windows_above(const EndSet& of_source, const Windows& windows) {
+  EndSet above;
+  for (const TimeRange ends : of_source.ranges()) {
+    const TimeRange usable = intersection(ends, kUsableTime);
+    above.add_windows(ends_altered_by({{usable.begin - 1us, usable.end - 1us}, kUsableTime.end}, windows),
+                      windows);
+  }
+  return above;
 }
 
 // Adds a row for each group of each window of `sweeper`. Not for the event loop.
@@ -99,6 +134,7 @@ TouchedWindowFinder::TouchedWindowFinder(const Context& context, SharedView view
       calls_(context.runtime, std::bind_front(&TouchedWindowFinder::ask, this)) {}
 
 Task<TouchedWindows> TouchedWindowFinder::find(uint32_t after, uint32_t through, Expr policy) {
+  if (view_->is_stacked()) co_return co_await find_by_source(after, through, std::move(policy));
   const std::optional<OnRecords> on_records = on_records_of(*view_, policy);
   if (!on_records) co_return {.unknown = all_windows()};
   const std::shared_ptr<const Answer> answer = co_await calls_.get({after, through, on_records->values});
@@ -119,6 +155,24 @@ Task<TouchedWindows> TouchedWindowFinder::find(uint32_t after, uint32_t through,
       });
 }
 
+Task<TouchedWindows> TouchedWindowFinder::find_by_source(uint32_t after, uint32_t through, Expr policy) {
+  const SharedView source = source_of(context_, *view_);
+  const std::optional<Expr> on_source = on_source_of(*view_, policy);
+  // A hidden row can take a visible one's place in a top.
+  if (!on_source || source->ranking) co_return {.unknown = all_windows()};
+  if (!of_source_) of_source_ = std::make_unique<TouchedWindowFinder>(context_, source);
+  const TouchedWindows below = co_await of_source_->find(after, through, *on_source);
+  TouchedWindows found{windows_above(below.touched, view_->windows),
+                       windows_above(below.unknown, view_->windows)};
+  found.unknown.merge(unlogged(context_.partitions.clock(view_->table())->reading().marks, after));
+  co_return found;
+}
+
+EndSet TouchedWindowFinder::unlogged(const partition::ClockState& marks, uint32_t after) const {
+  return changed_windows(*context_.catalog.state(), *view_, marks, {after}, Copy::kSent)
+      .ends(~ChangedWindows::kLogged);
+}
+
 Task<std::shared_ptr<const TouchedWindowFinder::Answer>> TouchedWindowFinder::ask(Question question) const {
   const partition::ClockState marks = context_.partitions.clock(view_->table())->reading().marks;
   if (marks.restatements.done < question.through)
@@ -127,8 +181,7 @@ Task<std::shared_ptr<const TouchedWindowFinder::Answer>> TouchedWindowFinder::as
   CollectedChanges changes(context_, counts, question.after);
   co_await changes.collect(marks);
   EndSet unknown = changes.unknown();
-  unknown.merge(changed_windows(*context_.catalog.state(), *view_, marks, {question.after}, Copy::kSent)
-                    .ends(~ChangedWindows::kLogged));
+  unknown.merge(unlogged(marks, question.after));
   unknown.add({kBeginningOfTime, first_whole_end(view_->windows, view_->def->whole_from(marks.cutoff))});
   if (!changes.set()) co_return std::make_shared<Answer>(Batch(), std::move(unknown));
   co_return co_await offload_stoppable(

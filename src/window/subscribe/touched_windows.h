@@ -40,10 +40,14 @@ class TouchedWindowFinder {
     EndSet unknown;
   };
 
+  Task<TouchedWindows> find_by_source(uint32_t after, uint32_t through, expr::Expr policy);
+  // The windows that have changed in a way that the change logs do not have.
+  EndSet unlogged(const partition::ClockState& marks, uint32_t after) const;
   Task<std::shared_ptr<const Answer>> ask(Question question) const;
 
   const Context& context_;
   SharedView view_;
+  std::unique_ptr<TouchedWindowFinder> of_source_;  // For a stacked view, once it is needed.
   SharedCalls<Question, std::shared_ptr<const Answer>> calls_;
 };
 
