@@ -13,9 +13,10 @@ from psycopg import errors
 
 from harness import parquet
 from harness.cluster import PROGRAM, Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.logins import basic
 from harness.meters import at, next_with, stream
-from harness.staff import Staff, dimension
+from harness.staff import JOIN, Staff, dimension
 
 ANN = basic("ann", "ann")
 BY_METER = "SELECT window_end, meter, sum(kw) AS kw FROM TUMBLE(readings, ts, '1 minute') GROUP BY 1, 2"
@@ -315,9 +316,11 @@ def test_a_restored_view_stays_its_administrators(staff: Staff, make_cluster: Ca
 
 
 @pytest.mark.parametrize("policy", ["meter = 1", "kw < 6"])
-def test_resuming_tells_nothing_of_changes_to_hidden_rows(staff: Staff, policy: str) -> None:
+@pytest.mark.parametrize("source", ["readings", "all_rows"])
+def test_resuming_tells_nothing_of_changes_to_hidden_rows(staff: Staff, policy: str, source: str) -> None:
     """But it tells of each row that has come, has gone, or has left the policy."""
-    staff.run(f"""CREATE MATERIALIZED VIEW rows AS SELECT * FROM readings; GRANT SELECT ON rows TO ann;
+    staff.run(f"""CREATE MATERIALIZED VIEW all_rows AS SELECT * FROM readings;
+                  CREATE MATERIALIZED VIEW rows AS SELECT * FROM {source}; GRANT SELECT ON rows TO ann;
                   ALTER MATERIALIZED VIEW rows ENABLE ROW LEVEL SECURITY;
                   CREATE POLICY own ON rows USING ({policy});
                   INSERT INTO readings VALUES (1, '{at(70)}', 1), (1, '{at(80)}', 1), (2, '{at(75)}', 9)""")
@@ -338,6 +341,61 @@ def test_resuming_tells_nothing_of_changes_to_hidden_rows(staff: Staff, policy: 
                 told[message["window_start"]] = [row["kw"] for row in message["rows"]]
             if told == expected:
                 break
+
+
+def told_after_resuming(staff: Staff, query: str, change: str) -> list[tuple[str, list[int]]]:
+    """What ann hears of a view through `change` and a late record of her own, in the minute from 120."""
+    staff.run(f"""CREATE MATERIALIZED VIEW hers AS {query}; GRANT SELECT ON hers TO ann;
+                  ALTER MATERIALIZED VIEW hers ENABLE ROW LEVEL SECURITY;
+                  CREATE POLICY own ON hers USING (meter = 1)""")
+    for minute in 1, 2:
+        close_minute(staff, minute)
+    path = "/v1/subscribe?view=hers&emit=changes"
+    with stream(staff.cluster[2], f"{path}&from={at(0)}", ANN) as response:
+        cursor = next_with(map(json.loads, response), type="window", window_end=at(180))["cursor"]
+    staff.run(change)
+    staff.run(f"INSERT INTO readings VALUES (1, '{at(121)}', 1)")
+    told: list[tuple[str, list[int]]] = []
+    with stream(staff.cluster[1], f"{path}&{urlencode({'after': cursor})}", ANN) as response:
+        for message in map(json.loads, response):
+            if message["type"] != "progress":
+                told.append((message["window_start"], [row["kw"] for row in message.get("rows", [])]))
+            if (at(120), [6]) in told:
+                break
+    return told
+
+
+def test_a_view_on_a_view_tells_nothing_of_hidden_changes(staff: Staff) -> None:
+    query = """SELECT window_end, meter, max(kw) AS kw
+               FROM TUMBLE(load, window_end, '1 minute', closed => 'right') GROUP BY 1, 2"""
+    assert told_after_resuming(staff, query, f"INSERT INTO readings VALUES (2, '{at(61)}', 1)") == [
+        (at(120), [6])]
+
+
+@known_issue("policies-days: no change log says which rows a change of a small dimension has reached")
+def test_a_small_dimension_tells_nothing_of_hidden_changes(staff: Staff) -> None:
+    query = f"""SELECT window_end, meter, sum(kw) AS kw, max(name) AS name
+                FROM TUMBLE(readings, ts, '1 minute') {JOIN} GROUP BY 1, 2"""
+    told = told_after_resuming(staff, query, f"INSERT INTO places VALUES (2, '{at(0)}', 'hidden')")
+    with where_it_shows():
+        assert told == [(at(120), [6])]
+
+
+def test_a_grant_on_all_tables_opens_only_the_views_that_have_policies(staff: Staff) -> None:
+    staff.run(f"""CREATE SCHEMA lab; GRANT USAGE ON SCHEMA lab TO bob;
+                  CREATE MATERIALIZED VIEW lab.apart AS {BY_METER};
+                  CREATE MATERIALIZED VIEW above AS SELECT window_end, sum(kw) AS kw
+                    FROM TUMBLE(load, window_end, '1 hour', closed => 'right') GROUP BY 1;
+                  CREATE POLICY his ON readings TO bob USING (meter = 1);
+                  CREATE POLICY his ON load TO bob USING (meter = 1)""")
+    with staff.connect("root") as root:
+        warnings: list[str | None] = []
+        root.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+        root.execute("GRANT SELECT ON ALL TABLES IN SCHEMA public TO bob")
+        root.execute("GRANT SELECT ON ALL TABLES IN SCHEMA lab TO bob")
+    assert staff.run("SELECT meter, kw FROM load", "bob") == [(1, 5)]
+    assert {staff.refusal(f"TABLE {view}", "bob") for view in ("total", "above", "lab.apart")} == {"42501"}
+    assert [str(warning).split(": ")[-1] for warning in warnings] == ["above, total", "lab.apart"]
 
 
 def test_what_a_views_policy_may_be(staff: Staff) -> None:

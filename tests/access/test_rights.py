@@ -13,6 +13,7 @@ import pytest
 from harness.cluster import PROGRAM, Cluster, Node, eventually
 from harness.meters import Meters, at, ndjson, next_with, reading, stream
 from harness.logins import basic
+from harness.staff import Staff
 
 BOSS = {"user": "boss", "password": "b0ss"}
 ANA = {"user": "ana", "password": "hers"}
@@ -202,3 +203,11 @@ def test_an_open_upload_ends_with_its_token(cluster: Cluster, meters: Meters) ->
             connection.request("POST", meters.path(), body(), headers)
         assert connection.getresponse().status == 401
     assert node.sql(f"SELECT meter FROM {meters.table} WHERE meter = 2", **BOSS) == []
+
+
+def test_a_temporary_table_does_not_narrow_a_revoke_on_all_tables(cluster: Cluster) -> None:
+    staff = Staff(cluster)
+    staff.run("GRANT read TO ann")
+    staff.run("CREATE TEMP TABLE scratch (a int); REVOKE ALL ON ALL TABLES IN SCHEMA public FROM ann")
+    staff.run("CREATE TABLE later (a int)")
+    assert [staff.refusal(f"TABLE {table}", "ann") for table in ("readings", "later")] == ["42501"] * 2

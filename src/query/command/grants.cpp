@@ -1,7 +1,9 @@
 // GRANT and REVOKE.
 #include "base/finalized.h"
 #include "catalog/model/roles.h"
+#include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
+#include "catalog/model/stacked_views.h"
 #include "query/command/revocation.h"
 #include "query/command/schemas.h"
 #include "query/parse/errors.h"
@@ -45,11 +47,31 @@ std::map<uint32_t, std::string> relations_in(const catalog::State& state,
   return relations;
 }
 
-// By rights on its table and dimensions, if those are among `relations`.
-bool is_covered(const catalog::State& state, uint32_t id, const std::map<uint32_t, std::string>& relations) {
-  const catalog::Views::Ptr view = state.views.find(id);
+// Takes out the materialized views on which ON ALL TABLES gives no grant. A view with row-level security
+// needs one, since a restricted user's right on its table does not cover it. Any other is covered by the
+// rights on its table and dimensions, and a grant on it would show the rows that their policies hide.
+void leave_out_views(SessionState& session, const catalog::State& state, uint8_t rights,
+                     std::map<uint32_t, std::string>& relations) {
+  const auto has_policies = [&](uint32_t id) { return catalog::row_security_of(state, id).is_enabled; };
   const auto is_listed = [&](uint32_t table) { return relations.contains(table); };
-  return view && is_listed(view->table) && std::ranges::all_of(view->dimensions, is_listed);
+  const bool gives_reading = (rights & bit(Right::kRead)) != 0;
+  std::set<std::string> withheld;
+  std::erase_if(relations, [&](const auto& each) {
+    const catalog::Views::Ptr view = state.views.find(each.first);
+    if (!view || (gives_reading && has_policies(view->id))) return false;
+    if (gives_reading &&
+        (has_policies(view->table) || std::ranges::any_of(view->dimensions, has_policies) ||
+         std::ranges::any_of(catalog::views_under(state, *view), has_policies, &catalog::ViewDef::id))) {
+      withheld.insert(view->name);
+      return true;
+    }
+    return is_listed(view->table) && std::ranges::all_of(view->dimensions, is_listed);
+  });
+  if (withheld.empty()) return;
+  session.warn(Error(code::kWarning,
+                     "these materialized views get no grant, since they have no row-level security and would "
+                     "show rows that policies hide: {}",
+                     fmt::join(withheld, ", ")));
 }
 
 // An owner passes on only what they could have copied into a table of their own. A materialized view goes on
@@ -98,7 +120,7 @@ Task<std::string> change_rights(SessionState& session, const Environment& enviro
   for (const Node* user : users) {
     change.user = user_name(session, *user->role_spec);
     if (all_tables) {
-      revoke_on_all_tables(*environment.catalog, change, steps);
+      revoke_on_all_tables(*shared_catalog(environment), change, steps);
     } else {
       steps.emplace_back(change);
     }
@@ -190,15 +212,15 @@ Task<std::string> grant(SessionState& session, Binder& binder, const PgQuery__Gr
     const std::vector<std::string> names = strings_of(MILLRACE_LIST(grant, objects));
     const std::set<std::string> schemas(names.begin(), names.end());
     relations = relations_in(state, schemas);
-    if (change.revoke && schemas.size() == state.schemas.size() &&
+    const auto is_named = [&](const auto& schema) { return schemas.contains(schema.first); };
+    if (change.revoke && std::ranges::all_of(shared_catalog(environment)->schemas, is_named) &&
         state.allows(environment.user, Right::kAdmin)) {
       environment.require(Right::kAdmin);
       return change_rights(session, environment, users, std::move(change), true);
     }
     for (const std::string& name : relations.empty() ? schemas : std::set<std::string>())
       require_owner(environment, *state.schemas.at(name));
-    if (grant.is_grant)
-      std::erase_if(relations, [&](const auto& each) { return is_covered(state, each.first, relations); });
+    if (grant.is_grant) leave_out_views(session, state, change.rights, relations);
   } else {
     for (const Node* object : MILLRACE_LIST(grant, objects)) {
       check_schema_exists(environment, name_in(*object->range_var));
