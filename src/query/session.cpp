@@ -304,13 +304,15 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement, bool 
   co_return co_await run_execute(session, std::move(statement), false);
 }
 
-// A commit that has been sent is not cancelled.
+// A commit that has been sent is not cancelled, and nothing is by a limit that turns out to have changed.
 Task<ExecutionPtr> until_deadline(SessionState& session, Task<ExecutionPtr> work) {
   return within(session.engine.runtime(), session.deadline(), std::move(work),
-                [&session, commits = session.commits] { return session.commits == commits; });
+                [&session, commits = session.commits, limit = session.limits.statement_time] {
+                  return session.commits == commits && session.limits.statement_time == limit;
+                });
 }
 
-// Binding can bring a newer catalog, as to a node that was cut off.
+// Binding can bring a newer catalog, as to a node that was paused or cut off.
 Task<ExecutionPtr> run_by_latest_limits(SessionState& session, Command& command) {
   const std::optional<Duration> time_limit = session.limits.statement_time;
   session.renew_limits();
@@ -352,6 +354,8 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
   session.audit.start(node);
   session.check_not_aborted(node);
   if (const std::optional<Schema> columns = columns_of(session, prepared)) check_columns(prepared, *columns);
+  if (is(&node, PG_QUERY__NODE__NODE_FETCH_STMT) || is(&node, PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT))
+    co_await session.confirm_limits();
   if (std::optional<Command> command = session_command(session, prepared.statement))
     co_return co_await command->run(session);
   if (is(&node, PG_QUERY__NODE__NODE_PREPARE_STMT))
@@ -371,11 +375,6 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
   }
 }
 
-Task<ExecutionPtr> run_within_limits(SessionState& session, Prepared prepared, ParameterSets sets) {
-  co_await session.confirm_limits();
-  co_return co_await until_deadline(session, run(session, std::move(prepared), std::move(sets)));
-}
-
 Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets sets) {
   Runtime& runtime = session.engine.runtime();
   session.note_statement();
@@ -383,7 +382,7 @@ Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets
   session.running.begin(prepared.statement);
   session.activity.start(prepared.statement, runtime.wall_time());
   runtime.metrics()["sql_statements_total"] += std::ssize(sets);
-  return run_within_limits(session, std::move(prepared), std::move(sets));
+  return until_deadline(session, run(session, std::move(prepared), std::move(sets)));
 }
 
 }  // namespace

@@ -7,7 +7,6 @@
 #include "query/command/publications.h"
 #include "query/command/schemas.h"
 #include "query/command/system_settings.h"
-#include "query/deadline.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -67,8 +66,7 @@ void SessionState::renew_limits() {
 }
 
 Task<> SessionState::confirm_limits() {
-  // Until then the user's limit may be one that has been lifted.
-  co_await within(engine.runtime(), deadline(/*endless=*/true), engine.catalog.sync_if_out_of_touch());
+  co_await engine.catalog.sync_if_out_of_touch();
   renew_limits();
 }
 

@@ -77,8 +77,7 @@ struct Session::State {
   std::optional<Instant> deadline(bool endless = false) const;
   // By this node's copy of the catalog.
   void renew_limits();
-  // The same, once a node that has been paused has caught up. Call as a statement starts, or a portal goes
-  // on.
+  // The same, once a node that has been paused has caught up. For what runs without being bound.
   Task<> confirm_limits();
 
   void check_login() const {

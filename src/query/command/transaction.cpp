@@ -168,6 +168,7 @@ void SessionState::check_not_aborted(const Node& statement) const {
 }
 
 void SessionState::note_statement() {
+  renew_limits();
   in_transaction() ? effects.end_statement() : effects.end_transaction();
   statement_began = text_arrived.value_or(engine.runtime().wall_time());
   if (current && std::exchange(current->begins_anew, false)) current->began = statement_began;
