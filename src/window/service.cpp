@@ -98,6 +98,16 @@ void add_reading(ViewStatus& status, const ReadingCost& cost) {
     status.final_through = cost.final_through - window_of(status.view->plan).lag();
 }
 
+// A view without panes is no further than the windows that it is made from, or that are made for it.
+void hold_back(ViewStatus& status, const View& view, Timestamp through, Timestamp seal) {
+  const Timestamp closed = closed_through(view.windows, through);
+  if (status.final_through)
+    status.final_through = std::min(*status.final_through, closed - view.plan.window.lag());
+  if (status.finals_behind)
+    status.finals_behind =
+        std::max(*status.finals_behind, seal - view.windows.first_ending_after(closed).end);
+}
+
 Task<> close_spill_files(Runtime& runtime, std::shared_ptr<SpillSpace> space) {
   while (true) {
     co_await sleep(runtime, 1s);
@@ -192,6 +202,26 @@ class Service::Impl {
     if (mark->old_meaning_before > mark->from) status.old_meaning_before = mark->old_meaning_before;
   }
 
+  // The merger of a view without panes knows only how far the partitions have sealed.
+  void note_delays(std::vector<ViewStatus>& all) {
+    std::map<uint32_t, ViewStatus*> by_id;
+    for (ViewStatus& status : all) by_id[status.view->id] = &status;
+    for (ViewStatus* status : std::views::values(by_id)) {
+      const SharedView view =
+          status->pane_set == "none" ? views.find(ViewId{status->view->plan_id()}) : nullptr;
+      if (!view) continue;
+      const Timestamp seal = context.partitions.clock(view->table())->reading().marks.seal();
+      if (seal == kBeginningOfTime) continue;
+      if (status->saved_through)
+        hold_back(*status, *view, *status->saved_through + view->plan.window.lag(), seal);
+      // A source is older than the views on it, so it has had its turn.
+      const auto source = by_id.find(status->view->source);
+      if (source == by_id.end()) continue;
+      if (const ViewStatus& below = *source->second; below.final_through && below.finals_behind > 0s)
+        hold_back(*status, *view, *below.final_through + window_of(below.view->plan).lag(), seal);
+    }
+  }
+
   bool has_shards(partition::TableId id) const {
     const partition::TablePtr table = catalog::find(context.catalog.state()->tables, id);
     return table && !table->shards.empty();
@@ -269,6 +299,7 @@ Task<std::vector<ViewStatus>> Service::status() {
     impl_->describe_rollup(*view, by_name.back());
     if (impl_->views.fault_of(ViewId{view->plan_id()})) status.suspended_for = "invalid";
   }
+  impl_->note_delays(by_name);
   co_return by_name;
 }
 

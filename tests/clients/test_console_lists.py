@@ -53,6 +53,47 @@ def test_views_are_searched_sorted_and_opened(cluster: Cluster, page: Page) -> N
     assert page.browser.get_log("browser") == []
 
 
+def test_the_view_of_just_that_name_is_found_first(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[0], view=False)
+    for name in "average_voltage", "voltage":
+        meters.create_view(name, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
+    page.browser.get(f"{meters.node.url}/#page=views&find=Voltage")
+    page.shows("#listed", "2 views found")
+    assert page.text("#list tbody a") == "voltage"
+
+
+def test_a_roll_up_without_panes_lags_until_it_is_saved(cluster: Cluster, page: Page) -> None:
+    """Nobody subscribes, and there are thirty million windows to save."""
+    node = cluster[0]
+    node.sql("""CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1);
+                CREATE MATERIALIZED VIEW seconds WITH (retention = '50 years') AS
+                SELECT window_start, count(*) AS n FROM TUMBLE(t, ts, '1 second') GROUP BY 1;
+                CREATE MATERIALIZED VIEW hours WITH (retention = '50 years') AS
+                SELECT window_start, sum(n) AS n FROM HOP(seconds, window_start, '1 second', '1 hour') GROUP BY 1;
+                CREATE MATERIALIZED VIEW days AS
+                SELECT window_start, count(*) FROM TUMBLE(t, ts, '1 day') GROUP BY 1""")
+    node.sql("""INSERT INTO t SELECT timestamptz '2025-01-01Z' + g * interval '1 hour'
+                FROM generate_series(0, 364 * 24) g""")
+    node.sql("CALL seal('t', '2026-01-01Z')")
+    eventually(lambda: node.sql("""SELECT final_through = saved_through, finals_behind > '30 days'
+                                   FROM millrace.views WHERE view_name = 'hours'""") == [(True, True)])
+    page.browser.get(f"{node.url}/#page=views")
+    page.shows("#listed", "3 views")
+    page.find("#order").send_keys("lag")
+    page.shows("#list tbody a", "hours")
+    assert "2025-" in page.text("#list tbody tr")
+
+
+def test_an_empty_month_is_not_labelled_with_a_guess(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[0], view=False)
+    meters.create_view("monthly", "TUMBLE({table}, ts, INTERVAL '1 month')")
+    meters.node.sql(f"INSERT INTO {meters.table} VALUES (1, '2025-01-05Z', 1), (1, '2025-03-05Z', 2)")
+    meters.node.sql(f"CALL seal('{meters.table}', '2025-04-01Z')")
+    page.browser.get(f"{meters.node.url}/#view=monthly")
+    page.draws(1, None, 2)
+    assert [label[:10] for label in page.chart("labels")] == ["2025-02-01", "", "2025-04-01"]
+
+
 def test_the_page_opens_at_a_table_that_has_a_view(cluster: Cluster, page: Page) -> None:
     cluster[0].sql("CREATE TABLE a_price (since timestamptz PRIMARY KEY) WITH (valid_from = 'since')")
     meters = Meters(cluster[0])

@@ -1,7 +1,7 @@
 // The pages that list views, tables, publications and backups. The node searches and sorts, and sends only what is shown.
 
 import {go, onMove, recall} from './address.js';
-import {containing, select} from './api.js';
+import {containing, quoteName, quoteText, select} from './api.js';
 import {$, badge, bindField, bytes, clear, count, duration, element, note, release, show, table, time} from './dom.js';
 
 const PAGE_ROWS = 100;
@@ -111,8 +111,9 @@ export const isOverview = () => !page;
 export async function showList() {
   if (isOverview()) return;
   const [question, list, search] = [asked, LISTS[page], $('#find').value];
+  const isNamed = `lower(${quoteName(list.searched[0])}) = lower(${quoteText(search.trim())})`;
   const rows = await select(`SELECT *, count(*) OVER () AS total FROM (${list.rows}) AS listed
-    WHERE ${containing(search, list.searched)} ORDER BY ${list.order()} LIMIT ${listed}`);
+    WHERE ${containing(search, list.searched)} ORDER BY ${isNamed} DESC, ${list.order()} LIMIT ${listed}`);
   if (question !== asked) return;
   const total = rows[0]?.total ?? 0;
   const found = `${total > rows.length ? `The first ${count(rows.length)} of ` : ''}${count(total)} ${total === 1 ? page.slice(0, -1) : page}`;

@@ -10,6 +10,7 @@ import {ROWS_SHOWN, greatest, isOpen, keysOf, measuresOf} from './window.js';
 const OPEN_DRAWN = 60;
 const GAP_DRAWN = 30;
 const GAP = '⋯';
+const MONTH_SECONDS_MIN = 28 * 86400;
 
 const COMBINERS = {
   'sum of groups': ({sum}) => sum,
@@ -84,10 +85,13 @@ function period(start, end) {
 
 const slidesBetween = (earlier, later) => Math.round((Date.parse(later) - Date.parse(earlier)) / (view.slide_seconds * 1000));
 
-// Each window without rows gets a slot too, but for a long run of them.
-function emptySlots(after, missing) {
+// Each window without rows gets a slot too, but for a long run of them. Months differ in length, and so do days
+// when the clocks change, so the page cannot tell where those end.
+function emptySlots(after, before, missing = slidesBetween(after, before) - 1) {
+  const [first, slide] = [Date.parse(after), view.slide_seconds * 1000];
+  const areEven = view.slide_seconds < MONTH_SECONDS_MIN && Math.abs(first + (missing + 1) * slide - Date.parse(before)) < 1;
   const labels = missing > GAP_DRAWN ? ['', GAP, ''] : Array.from({length: missing},
-    (_, n) => edge(new Date(Date.parse(after) + (n + 1) * view.slide_seconds * 1000).toISOString()));
+    (_, n) => (areEven ? edge(new Date(first + (n + 1) * slide).toISOString()) : ''));
   return labels.map((label) => ({label}));
 }
 
@@ -96,7 +100,7 @@ function slotsFor(windows) {
   return windows.filter((window) => !hidden.has(window)).flatMap((window, index, drawn) => {
     const last = drawn[index - 1]?.end;
     const followsHidden = hidden.has(windows[windows.indexOf(window) - 1]);
-    const gap = last ? emptySlots(last, followsHidden ? Infinity : slidesBetween(last, window.end) - 1) : [];
+    const gap = last ? emptySlots(last, window.end, followsHidden ? Infinity : undefined) : [];
     return [...gap, {label: edge(window.end), window}];
   });
 }
@@ -110,7 +114,7 @@ function quietSince() {
 // So that the last bar does not pass for the newest result.
 function trailingSlots() {
   const since = quietSince();
-  return since ? [...emptySlots(since, slidesBetween(since, follower.through) - 1), {label: edge(follower.through)}] : [];
+  return since ? [...emptySlots(since, follower.through), {label: edge(follower.through)}] : [];
 }
 
 function height(window) {
