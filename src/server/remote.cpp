@@ -38,7 +38,7 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
   const Key key(caller.address, caller.user, request.view, request.id);
   std::optional<catalog::ReadRights> rights = rights_of(services_, caller, request.view);
   Watch watch;
-  auto& [subscription, restrictions, empty_finals, expiry] = watch;
+  auto& [subscription, restrictions, expiry] = watch;
   if (const auto resting = resting_.extract(key);
       resting && !resting.mapped().subscription->evicted().ready()) {
     watch = std::move(resting.mapped());
@@ -53,14 +53,9 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
       return services_.runtime.network().queued_bytes(client) > 0;
     };
     restrictions = co_await services_.queries.add_filters(wanted, request.where, caller.user);
-    empty_finals = {wanted, restrictions};
     subscription = services_.windows.subscribe(std::move(wanted));
   }
-  WatchRequest::Reply events;
-  while (events.empty()) {
-    events = co_await subscription->next();
-    empty_finals.drop_from(events);
-  }
+  WatchRequest::Reply events = co_await subscription->next();
   for (window::EventPtr& event : events) {
     const std::string suffix = subscription->cursor_suffix(*event);
     if (suffix.empty()) continue;

@@ -4,7 +4,7 @@
 #include "base/access.h"
 #include "base/rpc.h"
 #include "server/server.h"
-#include "window/subscribe/empty_finals.h"
+#include "window/service.h"
 
 namespace millrace::server {
 
@@ -48,7 +48,6 @@ class RemoteViews {
   struct Watch {
     std::unique_ptr<window::Subscription> subscription;
     catalog::Restrictions restrictions;  // That its filter applies.
-    window::EmptyFinals empty_finals;
     Timer expiry;
   };
 

@@ -42,6 +42,8 @@ struct SubscribeRequest {
   // If given, a change of the window with this end waits for it, while finals go on.
   std::function<Task<>(Timestamp end)> before_change;
   bool deflates = false;  // It takes Event::json_head.
+  // Otherwise a window's first message is left out if no row passes the filter, as always under a policy.
+  bool gives_empty_finals = true;
 };
 
 // Destroy it to unsubscribe, but not before a running next() has ended or been cancelled.

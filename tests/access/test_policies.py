@@ -247,6 +247,15 @@ def test_a_window_of_only_hidden_rows_sends_nothing(staff: Staff) -> None:
     assert staff.run(f"SELECT meter FROM subscribe('load', since => '{at(60)}') LIMIT 1", "ann") == [(1,)]
 
 
+def test_a_subscription_begins_with_the_newest_final_that_the_user_can_see(staff: Staff) -> None:
+    staff.run(f"INSERT INTO readings VALUES (2, '{at(180)}', 1); CALL seal('readings', '{at(300)}')")
+    for user, row in ("root", (2, 1)), ("ann", (1, 5)):
+        with staff.connect(user) as connection:
+            connection.execute("SET statement_timeout = '30s'")
+            first = connection.execute("SELECT meter, kw FROM subscribe('load', 'final') LIMIT 1")
+            assert first.fetchone() == row
+
+
 def test_a_row_that_leaves_the_policy_of_a_row_view_arrives_as_a_removal(staff: Staff) -> None:
     staff.run("""CREATE MATERIALIZED VIEW rows AS SELECT * FROM readings; GRANT SELECT ON rows TO ann;
                  ALTER MATERIALIZED VIEW rows ENABLE ROW LEVEL SECURITY;

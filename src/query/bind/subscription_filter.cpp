@@ -212,7 +212,7 @@ class Conditions {
 
   bool take_row_term(const Expr& term) {
     if (is_on_view(term)) {
-      source_.gives_empty_finals = false;
+      source_.request.gives_empty_finals = false;
       on_rows.push_back(term);
       return true;
     }

@@ -389,8 +389,7 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
   if (since && !since->is_null()) request.from = timestamp(since->as<int64_t>());
 
   binder.subscribes = true;
-  const Opaque source{"a subscription to " + name,
-                      SubscriptionSource{request, /*gives_empty_finals=*/!visible}, true};
+  const Opaque source{"a subscription to " + name, SubscriptionSource{request}, true};
   Relation rows = named(binder, Plan(source, subscription_columns(*view)), "subscribe", alias);
   // A statement's columns are described before its parameters have values, so only a literal can add to `*`.
   const bool shows_changes =

@@ -16,7 +16,6 @@
 #include "server/running.h"
 #include "window/definition/cursor.h"
 #include "window/service.h"
-#include "window/subscribe/empty_finals.h"
 
 namespace millrace::server::http {
 namespace {
@@ -95,7 +94,6 @@ class Subscriber {
         as_events_(asks_for_events(call.request)),
         gzip_(wanted.deflates ? std::make_optional<format::GzipStream>() : std::nullopt),
         rights_(call.services.runtime, call.services.catalog, call.login, relations_of(wanted)),
-        empty_finals_(wanted, restrictions),
         cursors_(by_view(wanted.after)),
         subscription_(call.services.windows.subscribe(std::move(wanted))) {
     rights_.rely_on(std::move(restrictions));
@@ -124,7 +122,7 @@ class Subscriber {
  private:
   Task<> follow(std::vector<window::EventPtr> events) {
     while (true) {
-      if (!events.empty()) co_await send(std::move(events));
+      co_await send(std::move(events));
       events = co_await next();
     }
   }
@@ -133,7 +131,6 @@ class Subscriber {
     std::vector<window::EventPtr> events = co_await subscription_->next();
     co_await rights_.check();
     window::hide_records(events, rights_);
-    empty_finals_.drop_from(events);
     co_return events;
   }
 
@@ -189,7 +186,6 @@ class Subscriber {
   std::optional<format::GzipStream> gzip_;
   std::vector<std::string_view> pieces_;  // In its stead.
   catalog::ReadRights rights_;
-  window::EmptyFinals empty_finals_;
 
   std::map<uint32_t, std::string> cursors_;  // By view.
   Instant id_due_;

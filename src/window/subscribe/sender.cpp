@@ -109,7 +109,10 @@ Task<> Sender::send_final(SharedWindowVersion window_version, Priority priority,
   if (result.rows.rows > 0 || window_version->is_paged() || result.error || last_revision > 0) {
     Cursor next = cursor_;
     next.through = end;
-    co_await send_closed(delivery_of(window_version, last_revision + 1, next), priority, more_follows);
+    Delivery delivery = delivery_of(window_version, last_revision + 1, next);
+    if (last_revision == 0 && !options_.gives_empty_finals) delivery.known_digest = 0;
+    if (!co_await send_closed(std::move(delivery), priority, more_follows))
+      sent_.note({.end = end, .digest = 0});
   }
   advance(end);
 }
@@ -346,6 +349,7 @@ Task<Sender::Posted> Sender::post_pages(Delivery delivery, Priority priority) {
       if (page.reach == Posted::Reach::kNothing) continue;
       all = {page.reach, page.has_failed, all.digest + page.digest};
       is_within_window_ = page.reach == Posted::Reach::kPart;
+      delivery.known_digest.reset();  // The last page must end the window, even if it has no rows.
     }
   } catch (const Error& error) {
     // A window that has been begun cannot be begun again, nor followed by another.

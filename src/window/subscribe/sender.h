@@ -21,6 +21,7 @@ class Sender {
     std::function<Task<>(Timestamp end)> before_change;
     bool deflates = false;
     std::optional<expr::Expr> policy;  // The part of `filter` that hides rows from the user.
+    bool gives_empty_finals = true;  // Otherwise a final whose rows all fail `filter` is as one without rows.
   };
 
   Sender(const Context& context, Outbox& outbox, Options options);

@@ -26,6 +26,8 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
         {},
         from,
         from.has_value()};
+    options[view->id].sending.gives_empty_finals =
+        request.gives_empty_finals && !request.policies.contains(view->id);
   }
   for (const auto& [view, filter] : request.filters) options.at(view).sending.filter = filter;
   for (const auto& [view, policy] : request.policies) options.at(view).sending.policy = policy;

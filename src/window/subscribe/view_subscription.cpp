@@ -1,6 +1,9 @@
 #include "window/subscribe/view_subscription.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/handle.h"
+#include "base/stoppable.h"
 #include "catalog/model/rollups.h"
 #include "format/print.h"
 #include "partition/clock/client.h"
@@ -19,6 +22,8 @@ constexpr Duration kRetryDelay = 200ms;
 // One that resumes gets the changes that it missed before the history that it missed, unless they take
 // longer.
 constexpr Duration kChangesFirstFor = 2s;
+// New finals wait for the search for an old one, and then for the way back from it.
+constexpr Duration kSearchPatience = 5s;
 
 std::vector<std::string> waiting_for(const partition::ClockFollower& clock, const Channel* channel) {
   std::vector<std::string> causes;
@@ -159,11 +164,49 @@ Task<Timestamp> ViewSubscription::before_newest_final(Timestamp watermark) {
   // Usually it is the last closed window, and the channel shows that without asking every partition.
   while (channel_->result_log().through() < newest && context_.views.exists(view_->id()))
     co_await channel_->changed().wait();
-  if (!channel_->result_log().final_after(newest - 1us)) {
+  if (sender_.options().policy) {
+    newest = co_await newest_visible(newest);
+  } else if (!channel_->result_log().final_after(newest - 1us)) {
     if (const std::optional<Timestamp> end = co_await channels_.records_end(view_->table(), newest))
       newest = std::min(newest, windows.last_starting_by(*end - 1us).end);
   }
   co_return closed_through(windows, newest - 1us);
+}
+
+// The end of the last window, up to `closed`, that has a row which the policy shows. Otherwise `closed`,
+// since the end of the records would tell of hidden ones.
+Task<Timestamp> ViewSubscription::newest_visible(Timestamp closed) {
+  const auto is_visible = [&](WindowResult result) {
+    return offload_stoppable(context_.runtime, Priority::kScan,
+                             [view = view_, policy = sender_.options().policy, result = std::move(result)] {
+                               return digest_of(*view, std::optional<expr::Evaluator>(policy), result) != 0;
+                             });
+  };
+  const SharedWindowVersion last = channel_->result_log().final_after(closed - 1us);
+  if (last && co_await is_visible(last->result)) co_return closed;
+
+  Timestamp found = closed;
+  Signal searched(context_.runtime);
+  bool is_done = false;
+  const auto search = [&]() -> Task<> {
+    try {
+      const ReadRequest request{view_->def, {.end = closed + 1us}, true, true, false, true};
+      WindowReader reader(context_, view_, request);
+      while (const std::optional<WindowResult> result = co_await reader.next()) {
+        if (!co_await is_visible(*result)) continue;
+        found = result->window.end;
+        break;
+      }
+    } catch (const Error& error) {
+      spdlog::debug("a subscriber's newest final could not be found: {}", error.message());
+    }
+    is_done = true;
+    searched.notify();
+  };
+  TaskScope tasks;
+  tasks.spawn(search());
+  if (!is_done) co_await searched.wait_for(kSearchPatience);
+  co_return found;
 }
 
 // `marks` has every restatement that the cursor claims.

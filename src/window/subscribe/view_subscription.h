@@ -38,6 +38,7 @@ class ViewSubscription {
   Task<> start();
   void check_edges(const Cursor& cursor, const partition::ClockState& marks) const;
   Task<Timestamp> before_newest_final(Timestamp watermark);
+  Task<Timestamp> newest_visible(Timestamp closed);
   void begin_following(const partition::ClockState& marks);
   Task<> stop_following(Stage next);
   Task<> move_to(SharedView successor);

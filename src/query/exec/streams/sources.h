@@ -36,8 +36,7 @@ inline constexpr size_t kChangeColumns = 2;
 // The cursor comes just before those.
 constexpr size_t cursor_place(size_t columns) { return columns - kChangeColumns - kEdgeColumns - 1; }
 Schema subscription_columns(const catalog::ViewDef& view);
-std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request,
-                                          bool gives_empty_finals);
+std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request);
 
 // Runs a lookup that holds no rows. It seeks those that it needs, for some of its input at a time.
 std::unique_ptr<Stream> open_seeking_lookup(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types,

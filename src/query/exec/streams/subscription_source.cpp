@@ -15,7 +15,7 @@ std::unique_ptr<Stream> SubscriptionSource::operator()(Run& run) const {
   for (auto& [id, filter] : filled.filters) {
     for (const auto& [parameter, value] : run.scalars) filter = substitute(filter, parameter, value);
   }
-  return open_subscription(run, std::move(filled), gives_empty_finals);
+  return open_subscription(run, std::move(filled));
 }
 
 bool SubscriptionSource::needs_notice(const Batch& rows) const {

@@ -39,7 +39,6 @@ struct SubscriptionSource {
   Plan notice_for(const Batch& rows, const Plan& steps) const;
 
   window::SubscribeRequest request;  // Its filter may have parameters, which stand for the plan's scalars.
-  bool gives_empty_finals = true;    // Otherwise a window's first message is left out if no row passes.
   bool drops_rows = false;           // The plan does, by conditions that the request's filter lacks.
   // The plan's conditions on the window and the message alone, which notices too must pass.
   Expr message_filter = expr::boolean(true);

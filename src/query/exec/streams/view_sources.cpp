@@ -14,7 +14,6 @@
 #include "query/exec/streams/subscription_source.h"
 #include "query/parse/errors.h"
 #include "window/definition/plan.h"
-#include "window/subscribe/empty_finals.h"
 
 namespace millrace::query {
 namespace {
@@ -195,10 +194,8 @@ class SpillingWindows : public Stream {
 
 class SubscriptionStream : public Stream {
  public:
-  SubscriptionStream(Run& run, window::SubscribeRequest request, bool gives_empty_finals)
+  SubscriptionStream(Run& run, window::SubscribeRequest request)
       : run_(run),
-        empty_finals_(request,
-                      gives_empty_finals ? std::set<uint32_t>() : std::set{request.views.front()->id}),
         outputs_(window::parse_plan(request.views.front()->plan).outputs),
         subscription_(run.engine.windows.subscribe(std::move(request))) {
     tasks_.spawn(await_eviction());
@@ -213,7 +210,6 @@ class SubscriptionStream : public Stream {
       co_await run_.rights->check();
       run_.working_since = run_.engine.runtime().now();
       window::hide_records(events, *run_.rights);
-      empty_finals_.drop_from(events);
       for (const window::EventPtr& event : events) {
         if (event->type != window::Event::Type::kProgress) take(*event);
       }
@@ -293,7 +289,6 @@ class SubscriptionStream : public Stream {
   }
 
   Run& run_;
-  window::EmptyFinals empty_finals_;
   std::vector<Expr> outputs_;
   std::unique_ptr<window::Subscription> subscription_;
   std::deque<Batch> ready_;
@@ -330,10 +325,9 @@ Schema subscription_columns(const catalog::ViewDef& view) {
   return columns;
 }
 
-std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request,
-                                          bool gives_empty_finals) {
+std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request) {
   request.is_reading = std::bind_front(run.has_read_within, window::kStall);
-  return std::make_unique<SubscriptionStream>(run, std::move(request), gives_empty_finals);
+  return std::make_unique<SubscriptionStream>(run, std::move(request));
 }
 
 }  // namespace millrace::query
