@@ -42,6 +42,7 @@ def test_the_editor_writes_only_under_run_and_shares_no_secret(cluster: Cluster,
         for text, outcome in [
                 ("UPDATE counts SET n = n * 10; TABLE counts", "A download runs no writes"),
                 ("SELECT 1,\n,", "(line 2, column 1)"),
+                ("BEGIN READ WRITE; UPDATE counts SET n = 0; COMMIT; TABLE counts", "runs no writes"),
                 ("SELECT 1 / (300000 - g), md5(g::text) FROM generate_series(1, 400000) g",
                  "The file broke off")]:
             page.search(text, "#sql")

@@ -9,6 +9,8 @@ const CELLS_SHOWN = 30000; // More would freeze the page.
 const DOWNLOAD_MILLIS = 60000; // For the browser to begin saving a file.
 const BOUNCE_MILLIS = 500;
 const READ_ONLY = '25006';
+// A download's session is read-only, which these would undo.
+const ALLOWS_WRITES = /\bread\s+write\b|transaction_read_only|\b(reset|discard)\s+all\b/i;
 // An address is shared, and ends up in the browser's history. These are all the places for a secret.
 const MAY_HAVE_SECRET = /password|connection|secret|\b(publication|subscription|system)\b|:\/\//i;
 const WHAT_STAYS = 'Records that had been written stay in their tables, and so does what was committed. Other changes are undone.';
@@ -44,9 +46,10 @@ async function showRows(text, signal) {
 }
 
 async function download(text, signal) {
+  const refusal = new Refusal({error: {message: 'A download runs no writes. Select just the query, and download that.'}});
+  if (ALLOWS_WRITES.test(text)) throw refusal;
   const {file, warnings = [], command} = await parquet(text, signal).catch((error) => {
-    if (error.code !== READ_ONLY) throw error;
-    throw new Refusal({error: {message: 'A download runs no writes. Select just the query, and download that.'}});
+    throw error.code === READ_ONLY ? refusal : error;
   });
   if (!file) return {done: `${command}, which has no rows to save,`, warnings};
   const href = URL.createObjectURL(file);

@@ -164,7 +164,7 @@ class FollowingStream : public Stream {
       for (size_t i = 0; held_ && i < cursors_.after.size(); ++i)
         held_->columns[cursors_.after[i]] = last_row_.columns[cursors_.before.front()];
       co_await give_held();
-      if (!std::exchange(has_kept_rows_, false) && subscription_ && subscription_->needs_notice(last_row_)) {
+      if (subscription_ && needs_notice(std::exchange(has_kept_rows_, false))) {
         const std::unique_ptr<Stream> notice = open_plan(run_, subscription_->notice_for(last_row_, steps_));
         while (std::optional<Batch> row = co_await notice->next()) co_await give(std::move(*row));
       }
@@ -175,6 +175,17 @@ class FollowingStream : public Stream {
       has_kept_rows_ = false;
     }
     co_return changed;
+  }
+
+  // For the message that has just ended. One is also due if the subscriber's last cursor is getting old.
+  bool needs_notice(bool has_rows) {
+    const Timestamp through = subscription_->through_of(last_row_);
+    if (!given_through_) given_through_ = subscription_->resumed_from().value_or(through);
+    const bool is_due = !has_rows && (subscription_->needs_notice(last_row_) ||
+                                      subscription_->renews_cursor(*run_.engine.catalog.state(), last_row_,
+                                                                   through - *given_through_));
+    if (has_rows || is_due) given_through_ = through;
+    return is_due;
   }
 
   // A large window can fail after some of its rows, which that takes back.
@@ -236,6 +247,7 @@ class FollowingStream : public Stream {
   bool is_outdated_ = false;    // The running steps must end, and leave the waiting rows to their successors.
   bool has_kept_rows_ = false;  // Of the present message.
   std::optional<Batch> held_;
+  std::optional<Timestamp> given_through_;  // Of the last cursor that the subscriber has had.
 
   // Between next() and run_steps().
   std::optional<Batch> ready_;

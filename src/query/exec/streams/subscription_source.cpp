@@ -1,6 +1,8 @@
 #include "query/exec/streams/subscription_source.h"
 
+#include "catalog/model/rollups.h"
 #include "query/exec/streams/sources.h"
+#include "window/definition/cursor.h"
 #include "window/definition/plan.h"
 
 namespace millrace::query {
@@ -24,6 +26,27 @@ bool SubscriptionSource::needs_notice(const Batch& rows) const {
   if (status == "changed") return true;
   return column(MessageColumn::kWhole).as<uint8_t>()[0] != 0 &&
          (status != "final" || column(MessageColumn::kRevision).as<int64_t>()[0] > 1);
+}
+
+// The sender renews the cursor of a quiet view after half of the retention, and this delay comes on top.
+bool SubscriptionSource::renews_cursor(const catalog::State& state, const Batch& rows, Duration age) const {
+  const auto is_ageing = [age](std::optional<Duration> retention) {
+    return retention && age > *retention / 4;
+  };
+  const partition::TablePtr table = catalog::find(state.tables, view().table);
+  if (!table || !is_ageing(table->options.retention)) return false;
+  const partition::TablePtr saved = catalog::saved_windows_of(state, view().id);
+  return (!saved || is_ageing(saved->rollup->retention)) &&
+         rows.columns[place_of(MessageColumn::kStatus)].string(0) == "final";
+}
+
+Timestamp SubscriptionSource::through_of(const Batch& rows) const {
+  return window::Cursor::parse(rows.columns[place_of(MessageColumn::kCursor)].string(rows.rows - 1)).through;
+}
+
+std::optional<Timestamp> SubscriptionSource::resumed_from() const {
+  if (request.after.empty()) return std::nullopt;
+  return window::Cursor::parse(request.after.front()).through;
 }
 
 Plan SubscriptionSource::notice_for(const Batch& rows, const Plan& steps) const {

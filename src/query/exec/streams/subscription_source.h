@@ -35,6 +35,11 @@ struct SubscriptionSource {
 
   // Whether the message that these rows are of can take back rows by leaving them out.
   bool needs_notice(const Batch& rows) const;
+  // Whether a notice must stand in for the final that `rows` end, since the last cursor is `age` behind it.
+  bool renews_cursor(const catalog::State& state, const Batch& rows, Duration age) const;
+  // How far the finals have come by the cursor that `rows` end with, and by the request's.
+  Timestamp through_of(const Batch& rows) const;
+  std::optional<Timestamp> resumed_from() const;
   // Gives what `steps` make of the notice for the message that `rows` end, if they drop none.
   Plan notice_for(const Batch& rows, const Plan& steps) const;
 
