@@ -69,7 +69,8 @@ def test_a_roll_up_without_panes_lags_until_it_is_saved(cluster: Cluster, page: 
                 CREATE MATERIALIZED VIEW seconds WITH (retention = '50 years') AS
                 SELECT window_start, count(*) AS n FROM TUMBLE(t, ts, '1 second') GROUP BY 1;
                 CREATE MATERIALIZED VIEW hours WITH (retention = '50 years') AS
-                SELECT window_start, sum(n) AS n FROM HOP(seconds, window_start, '1 second', '1 hour') GROUP BY 1;
+                SELECT window_start, sum(n) AS n
+                FROM HOP(seconds, window_start, '1 second', '1 hour') GROUP BY 1;
                 CREATE MATERIALIZED VIEW days AS
                 SELECT window_start, count(*) FROM TUMBLE(t, ts, '1 day') GROUP BY 1""")
     node.sql("""INSERT INTO t SELECT timestamptz '2025-01-01Z' + g * interval '1 hour'

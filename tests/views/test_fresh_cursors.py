@@ -10,7 +10,8 @@ from harness.cluster import Cluster, eventually
 from harness.staff import Staff
 
 # Each gets only the rows of meter 1: by a policy, a condition or a join.
-SUBSCRIBERS = [("ann", ""), ("root", "WHERE meter = 1"), ("root", "JOIN (VALUES (1)) v (meter) USING (meter)")]
+SUBSCRIBERS = [("ann", ""), ("root", "WHERE meter = 1"),
+               ("root", "JOIN (VALUES (1)) v (meter) USING (meter)")]
 
 
 def fetch(connection: psycopg.Connection[Any]) -> Any:

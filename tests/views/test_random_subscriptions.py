@@ -121,7 +121,8 @@ def test_a_copy_equals_the_query_over_the_view(shared_cluster: Cluster, seed: in
                           for meter in draw.sample(METERS, 4)), progress=at(now))
             for client in clients:
                 client.catch_up()
-            emptied, changed = (at(second) for second in draw.sample(range(5, now, 10), 2))
+            # Each window changes only once, since it comes whole again at most every 30 s.
+            emptied, changed = (at(second) for second in draw.sample([now - 15, now - 5], 2))
             meters.node.sql(f"DELETE FROM {table} WHERE ts = '{emptied}' AND meter <= {draw.choice([3, 5])}")
             meters.node.sql(f"UPDATE {table} SET kw = 99 - kw WHERE ts = '{changed}'")
             for client in clients:
