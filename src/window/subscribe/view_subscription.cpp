@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/bugs.h"
 #include "base/handle.h"
 #include "base/stoppable.h"
 #include "catalog/model/rollups.h"
@@ -204,7 +205,7 @@ Task<Timestamp> ViewSubscription::newest_visible(Timestamp closed) {
     searched.notify();
   };
   TaskScope tasks;
-  tasks.spawn(search());
+  tasks.spawn(guarded(context_.runtime, search()));
   if (!is_done) co_await searched.wait_for(kSearchPatience);
   co_return found;
 }
