@@ -256,6 +256,23 @@ def test_a_subscription_begins_with_the_newest_final_that_the_user_can_see(staff
             assert first.fetchone() == row
 
 
+@known_issue("policies-days: after a replacement, a hidden change has the windows of its day sent again")
+def test_a_hidden_change_after_a_replacement_sends_nothing(staff: Staff) -> None:
+    with stream(staff.cluster[0], f"/v1/subscribe?view=load&emit=changes&from={at(0)}", ANN) as response:
+        messages = map(json.loads, response)
+        close_minute(staff, 3)
+        next_with(messages, type="window", window_end=at(240))
+        staff.run("CREATE OR REPLACE MATERIALIZED VIEW load AS "
+                  + BY_METER.replace(" FROM", ", count(*) FROM"))
+        close_minute(staff, 4)
+        assert "count" in next_with(messages, type="window", window_end=at(300))["rows"][0]
+        staff.run(f"INSERT INTO readings VALUES (2, '{at(61)}', 1)")
+        staff.run(f"INSERT INTO readings VALUES (1, '{at(241)}', 1)")
+        first = next_with(messages, type="window")
+    with where_it_shows():
+        assert first["window_end"] == at(300)
+
+
 def test_a_row_that_leaves_the_policy_of_a_row_view_arrives_as_a_removal(staff: Staff) -> None:
     staff.run("""CREATE MATERIALIZED VIEW rows AS SELECT * FROM readings; GRANT SELECT ON rows TO ann;
                  ALTER MATERIALIZED VIEW rows ENABLE ROW LEVEL SECURITY;
