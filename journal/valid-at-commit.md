@@ -18,13 +18,13 @@ It looks only at what the change has touched. The checks in `CREATE OR REPLACE`,
 | Compile the view as the check | Rejected. Compiling depends on a node's zones and memory, so replicas could disagree. The check reads only the plan's positions and types |
 | Refuse every commit that another has overtaken | Only before finalizing. Unrelated statements would fail each other for good |
 
-The expectations stay where a plan cannot tell: which fields a view picks from an open column, and a column that only its text names.
+The expectations stay where a plan cannot tell: which fields a view picks from an open column, a column that only its text names, and all that concerns plain views, which have no plans.
 
 ## Before the upgrade is finalized
 
 Replicas of three releases must then apply an entry alike, so none can check. The proposing node checks, and must know that nothing came in between.
 Every release since 0.5.0 refuses a proposal with `judged_at` if another node's statement was committed since or is pending. That was made for requests that outlive a pause, and serves here too. The node keeps its own transactions out meanwhile, and judges again after a refusal.
-Only transactions that replace, stack, publish or cascade, or give a retention, go this way. Each costs one more round trip, and gives `40001` if it loses for a minute. A node of an earlier release can still make an invalid view.
+Only transactions that replace or stack a view of either kind, publish one, cascade, or give a retention, go this way. Each costs one more round trip, and gives `40001` if it loses for a minute. A node of an earlier release can still make an invalid view.
 
 The node also applies the transaction by the old rules, and refuses it with `0A000` if it would fail or leave other `authors`.
 
@@ -34,7 +34,8 @@ The node also applies the transaction by the old rules, and refuses it with `0A0
 A shard's stored layout may still name its pane set, so a leader checks each set's joined columns too.
 
 A view that reads beyond its dimension's columns would become valid with any new column of that type. So `ADD COLUMN` binds its text again, and is refused unless that gives the same plan.
-If an earlier release has already added such a column, the plan is valid and reads the wrong one. Only its text shows that: `CREATE OR REPLACE` with the same text fails, or mends it.
+If an earlier release has already added such a column, only the text shows it. So a node binds the text of a view that reads a dimension's column without having its name anywhere. The view is invalid if that text names a missing column, or does not read this one.
+A wrong column whose name happens to be in the text is not found. Binding every joined view's text at each start would find it, but would also let a change of the binder stop views that are right.
 
 A restore is not checked. Refusing one view would refuse the whole backup.
 

@@ -5,6 +5,7 @@
 #include "erasure/service.h"
 #include "node/storage.h"
 #include "partition/host/epoch.h"
+#include "query/command/disowned_columns.h"
 #include "query/service.h"
 #include "window/service.h"
 
@@ -13,7 +14,7 @@ namespace millrace::node {
 struct Node : Storage {
   Node(Runtime& runtime, const Options& options, backup::OpenStore open_store = {})
       : Storage(runtime, options),
-        windows(rpc, catalog, partitions, router, options.views),
+        windows(rpc, catalog, partitions, router, options.views, query::text_disowns_column),
         backups(rpc, groups, partitions, scheduler, std::move(open_store)) {}
 
   window::Service windows;

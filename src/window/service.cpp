@@ -134,8 +134,8 @@ Task<ViewsHealth> health_of_views(partition::Router& router, partition::TablePtr
 class Service::Impl {
  public:
   Impl(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router,
-       Tuning tuning)
-      : views(catalog, router.runtime()),
+       Tuning tuning, DisownsColumn disowns)
+      : views(catalog, router.runtime(), std::move(disowns)),
         context(catalog, views, partitions, router, tuning),
         pane_server(context),
         shards(context),
@@ -241,8 +241,8 @@ class Service::Impl {
 };
 
 Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router,
-                 Tuning tuning)
-    : impl_(std::make_unique<Impl>(rpc, catalog, partitions, router, tuning)) {}
+                 Tuning tuning, DisownsColumn disowns)
+    : impl_(std::make_unique<Impl>(rpc, catalog, partitions, router, tuning, std::move(disowns))) {}
 
 Service::~Service() = default;
 

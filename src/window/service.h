@@ -4,6 +4,7 @@
 #include "base/rpc.h"
 #include "base/spill_space.h"
 #include "expr/expr.h"
+#include "window/definition/bindings.h"
 #include "window/definition/event.h"
 #include "window/definition/tuning.h"
 
@@ -147,7 +148,7 @@ struct Verification {
 class Service {
  public:
   Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router,
-          Tuning tuning = {});
+          Tuning tuning = {}, DisownsColumn disowns = {});
   ~Service();
 
   // Throws kInvalidParameter for a bad cursor. Neither result may outlive the service.

@@ -58,6 +58,7 @@ void check_sees_all_input(State& state, const std::string& user, const Step& ste
 // By the rules of layout 9, under which it does what it would do as a transaction of its own.
 void apply_in_turn(State& state, Step step) {
   if (const auto* replace = std::get_if<ReplaceView>(&step)) check_same_options(state, *replace);
+  if (const auto* given = std::get_if<PutPlainView>(&step)) check_views_read_with(state, *given);
   if (const auto* drop = std::get_if<DropUser>(&step)) {
     inherit_rights(state);
     const State before = state;

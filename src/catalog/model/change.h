@@ -113,6 +113,9 @@ struct ReplaceView {
 // Creates it; or if it has an id, replaces that view, whose columns it must begin with.
 struct PutPlainView {
   PlainView view;
+  Since<9> since_9;
+  // The fingerprints of the views_read_with() it, which the statement has checked it against.
+  std::optional<std::set<std::string>> views_checked;
 };
 
 // Drops the view's saved windows, if it has any.

@@ -1,5 +1,7 @@
 #include "catalog/model/view_changes.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "catalog/model/relations.h"
@@ -45,7 +47,54 @@ void check_replacement(const State& state, const PlainView& old, const PlainView
   }
 }
 
+bool may_have_as_of(const PlainView& view) { return absl::AsciiStrToLower(view.sql).contains("as_of"); }
+
+// Those that read it, also through others.
+std::set<const PlainView*> plain_views_above(const State& state, uint32_t view) {
+  std::multimap<uint32_t, const PlainView*> readers;
+  for (const auto& [name, other] : state.plain_views) {
+    for (const PlainView::Source& source : other->sources) readers.emplace(source.id, other.get());
+  }
+  std::set<const PlainView*> above;
+  for (std::vector left{view}; !left.empty();) {
+    const auto [first, last] = readers.equal_range(left.back());
+    left.pop_back();
+    for (const auto& [source, reader] : std::ranges::subrange(first, last)) {
+      if (above.insert(reader).second) left.push_back(reader->id);
+    }
+  }
+  return above;
+}
+
 }  // namespace
+
+std::map<std::string, bool> views_read_with(const State& state, const PlainView& view) {
+  std::set<const PlainView*> found =
+      view.id != 0 ? plain_views_above(state, view.id) : std::set<const PlainView*>();
+  std::vector<const PlainView*> left(found.begin(), found.end());
+  std::set<uint32_t> seen{view.id};
+  for (left.push_back(&view); !left.empty();) {
+    const PlainView* next = left.back();
+    left.pop_back();
+    for (const PlainView::Source& source : next->sources) {
+      const auto under = seen.insert(source.id).second ? find(state.plain_views, source.id) : nullptr;
+      if (under && found.insert(under.get()).second) left.push_back(under.get());
+    }
+  }
+  std::map<std::string, bool> others;
+  for (const PlainView* other : found) others[fingerprint(*other)] = may_have_as_of(*other);
+  return others;
+}
+
+void check_views_read_with(const State& state, const PutPlainView& given) {
+  if (!given.views_checked) return;
+  const std::map<std::string, bool> others = views_read_with(state, given.view);
+  if (std::ranges::includes(*given.views_checked, std::views::keys(others)) ||
+      (!may_have_as_of(given.view) && std::ranges::count(std::views::values(others), true) == 0))
+    return;
+  throw Error(sqlstate::kChangedMeanwhile, "a view that is read with \"{}\" was defined by another statement",
+              given.view.name);
+}
 
 void apply_change(State& state, CreateView create) {
   check_table(state, create.view.table);

@@ -4,7 +4,9 @@
 #include "column/dropped.h"
 #include "query/bind/stored_query.h"
 #include "query/bind/stored_text.h"
+#include "query/command/disowned_columns.h"
 #include "query/command/views.h"
+#include "query/parse/errors.h"
 #include "window/definition/attribute.h"
 
 namespace millrace::query {
@@ -41,8 +43,8 @@ bool is_in_plan(const catalog::ViewDef& view, uint32_t table, uint32_t place) {
   return is_read;
 }
 
-std::optional<catalog::ViewDef> defined_again(const Environment& environment, const CatalogPtr& state,
-                                              const catalog::ViewDef& view) {
+Result<catalog::ViewDef> defined_again(const Environment& environment, const CatalogPtr& state,
+                                       const catalog::ViewDef& view) {
   Binder binder{environment};
   binder.environment.catalog = state;
   try {
@@ -54,8 +56,8 @@ std::optional<catalog::ViewDef> defined_again(const Environment& environment, co
     const Statement today = Statement::parse(text_for_today(*state, view).query).at(0);
     return bind_view(binder, today.tree(),
                      MILLRACE_LIST(*stored.tree().create_table_as_stmt->into, col_names), {});
-  } catch (const Error&) {
-    return std::nullopt;
+  } catch (const Error& error) {
+    return std::unexpected(error);
   }
 }
 
@@ -90,9 +92,9 @@ class Search {
   // Its plan may have lost a mention that has no effect. Its text must go on making that plan all the same,
   // since `millrace schema` prints it.
   bool is_in_text(const catalog::ViewDef& view) const {
-    const std::optional<catalog::ViewDef> after = defined_again(environment_, without_column_, view);
+    const Result<catalog::ViewDef> after = defined_again(environment_, without_column_, view);
     if (after && computes_alike(view, *after)) return false;
-    const std::optional<catalog::ViewDef> before = defined_again(environment_, environment_.catalog, view);
+    const Result<catalog::ViewDef> before = defined_again(environment_, environment_.catalog, view);
     return before && (!after || computes_alike(view, *before));
   }
 
@@ -128,7 +130,7 @@ Task<> check_no_view_adopts(Engine& engine, CatalogPtr state, partition::TableDe
       const auto is_read = std::bind_front(is_in_plan, std::cref(*view), widened.id);
       if (std::ranges::none_of(std::views::iota(first_new, uint32_t(widened.schema.size())), is_read))
         continue;
-      const std::optional<catalog::ViewDef> meant = defined_again(environment, after, *view);
+      const Result<catalog::ViewDef> meant = defined_again(environment, after, *view);
       if (meant && computes_alike(*view, *meant)) continue;
       throw Error(sqlstate::kHasDependents,
                   "view \"{}\" is invalid, and would take the new column for one that it lacks; add just the "
@@ -137,6 +139,15 @@ Task<> check_no_view_adopts(Engine& engine, CatalogPtr state, partition::TableDe
     }
   };
   co_await offload(engine.runtime(), Priority::kIntake, check);
+}
+
+bool text_disowns_column(const catalog::State& state, const catalog::ViewDef& view,
+                         partition::TableId dimension, uint32_t column) {
+  const std::vector<VirtualTable> none;
+  Environment environment{.catalog = without_rights(state), .virtual_tables = &none};
+  environment.parameters.emplace();
+  const Result<catalog::ViewDef> meant = defined_again(environment, environment.catalog, view);
+  return meant ? !is_in_plan(*meant, dimension, column) : meant.error().is(code::kUndefinedColumn);
 }
 
 Task<std::vector<std::string>> views_that_read(Engine& engine, CatalogPtr state, uint32_t table,

@@ -65,6 +65,9 @@ bool needs_check_at_commit(const catalog::Step& step) {
                         [](const catalog::CreateTable& create) { return create.table.rollup.has_value(); },
                         [](const catalog::CreateView& create) { return create.view.source != 0; },
                         [](const catalog::ReplaceView&) { return true; },
+                        [](const catalog::PutPlainView& put) {
+                          return put.view.id != 0 || (put.views_checked && !put.views_checked->empty());
+                        },
                         [](const catalog::PutPublication& put) { return put.publication.id == 0; },
                         [](const catalog::AlterTable& alter) { return alter.views_checked.has_value(); },
                         [](const catalog::DropTable& drop) { return drop.cascade; },

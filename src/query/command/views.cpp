@@ -5,6 +5,7 @@
 #include "catalog/model/schemas.h"
 #include "catalog/model/stacked_views.h"
 #include "catalog/model/user_changes.h"
+#include "catalog/model/view_changes.h"
 #include "expr/rewrite.h"
 #include "partition/clock/client.h"
 #include "query/bind/stacked_windows.h"
@@ -251,8 +252,10 @@ Command create_plain_view_command(Binder& binder, const Statement& statement) {
     view.authors = catalog::authors_for(*environment.catalog, environment.user);
     check_views_above(environment, view);
   }
-  std::vector<catalog::Step> steps{catalog::PutPlainView{view}};
   const catalog::State& state = *environment.catalog;
+  catalog::PutPlainView step{.view = view, .views_checked = std::set<std::string>()};
+  for (const auto& [other, has_as_of] : views_read_with(state, view)) step.views_checked->insert(other);
+  std::vector<catalog::Step> steps{std::move(step)};
   const uint8_t rights = view.sources.empty() ? catalog::bit(Right::kRead) : 0;
   if (state.layout >= 9 && state.users.contains(environment.user)) {
     // It reads by its owner's rights, so even an administrator must own it: they may be demoted.

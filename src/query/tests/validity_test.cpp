@@ -101,6 +101,25 @@ TEST_F(ValidityTest, APolicyNamesOnlyKeysWhateverCommitsBesideIt) {
             kOneFails);
 }
 
+TEST_F(ValidityTest, AWindowThatIsClosedOnTheRightNeverComesToMeetAnUnsidedJoin) {
+  const std::string plain = "CREATE OR REPLACE VIEW priced AS SELECT ts, kw AS cents FROM t";
+  const std::string joining =
+      "CREATE OR REPLACE VIEW priced AS SELECT ts, cents FROM t CROSS JOIN AS_OF(p, ts)";
+  const std::string above =
+      "CREATE VIEW hours AS SELECT window_end, sum(cents) FROM TUMBLE(priced, ts, '1 hour', closed => "
+      "'right') GROUP BY 1";
+  for (const auto& [first, second] : {std::pair(joining, above), {above, joining}}) {
+    run({"DROP VIEW IF EXISTS hours", plain, "BEGIN", first});
+    run(other, {second});
+    EXPECT_EQ(code_of("COMMIT"), "40001") << first;
+    EXPECT_EQ(code_of(first), "22023") << first;
+    run({"DROP VIEW IF EXISTS hours", plain});
+    EXPECT_EQ(commit_at_once(first, second), kOneFails);
+  }
+  run({"DROP VIEW IF EXISTS hours", plain});
+  EXPECT_THAT(commit_at_once(plain + " WHERE kw > 0", above), ElementsAre("ok", "ok"));
+}
+
 TEST_F(ValidityTest, ATransactionDoesNotConflictWithItself) {
   run({"BEGIN", view_with("max(kw * cents)"), "ALTER MATERIALIZED VIEW v SET (restate_within = '3 hours')",
        "COMMIT"});
@@ -214,6 +233,22 @@ TEST_F(ValidityTest, AStoredViewThatLacksAColumnFailsAloneAndTakesNoOther) {
   EXPECT_EQ(code_of("ALTER TABLE p ADD COLUMN supplier int"), "2BP01");
   run({"ALTER VIEW bad RENAME TO mended", "ALTER TABLE p ADD COLUMN tax int", "UPDATE p SET tax = 3"});
   EXPECT_THAT(cluster.sql("SELECT x FROM mended"), ElementsAre("3.000"));
+}
+
+TEST_F(ValidityTest, AStoredViewFailsIfAnotherColumnOfItsTypeHasTakenThePlace) {
+  run({"ALTER TABLE p ADD COLUMN supplier int", "UPDATE p SET supplier = 4711"});
+  plant_view_of("tax int", "sum(tax)");
+  EXPECT_THAT(cluster.sql("TABLE bad").front(), HasSubstr("\"supplier\" has taken its place"));
+  run({"ALTER TABLE p ADD COLUMN tax int"});
+  EXPECT_EQ(code_of("TABLE bad"), "42P16");
+  // These read it without its name.
+  run({"CREATE MATERIALIZED VIEW starred AS SELECT * FROM t CROSS JOIN AS_OF(p, ts)",
+       "CREATE MATERIALIZED VIEW aliased AS SELECT window_start, max(c) FROM TUMBLE(t, ts, '1 hour') CROSS "
+       "JOIN AS_OF(p, ts) d (a, b, c) GROUP BY 1",
+       "ALTER TABLE p RENAME TO renamed"});
+  EXPECT_THAT(cluster.sql("SELECT view_name FROM millrace.views WHERE suspended_for = 'invalid'"),
+              ElementsAre("bad"));
+  EXPECT_THAT(cluster.sql("SELECT max FROM aliased"), ElementsAre("4711"));
 }
 
 TEST_F(ValidityTest, AStoredViewThatReadsAnotherTypeFailsAloneAndCanBeDropped) {

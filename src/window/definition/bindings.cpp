@@ -1,5 +1,7 @@
 #include "window/definition/bindings.h"
 
+#include <absl/strings/ascii.h>
+
 #include "catalog/model/change.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/row_security.h"
@@ -93,6 +95,32 @@ void check_bindings(const State& state, const ViewDef& view) {
   check_joins_of_source(state, view);
   check_inputs(state, view);
   check_saved_windows(state, view);
+}
+
+void check_column_names(const State& state, const ViewDef& view, const DisownsColumn& disowns) {
+  if (view.dimensions.empty()) return;
+  if (const catalog::Views::Ptr source = state.views.find(view.source))
+    return check_column_names(state, *source, disowns);
+  std::set<std::pair<uint32_t, uint32_t>> read;
+  const auto note = [&](const expr::Expr& node) {
+    if (!is_of_dimension(node)) return;
+    const auto [join, column, type] = Attribute::of(node);
+    read.emplace(view.dimensions.at(join.dimension), column);
+  };
+  const ViewPlan plan = parse_plan(view.plan);
+  for_each_input(plan, [&](const expr::Expr& value) { expr::for_each_node(value, note); });
+  for (const auto& [id, column] : read) {
+    const partition::TablePtr dimension = catalog::find(state.tables, id);
+    if (!dimension || std::ranges::count(dimension->key, column) > 0) continue;
+    // A dimension's columns keep their names, so hardly any text needs binding.
+    const std::string& name = dimension->schema.at(column).name;
+    if (absl::AsciiStrToLower(view.sql).contains(absl::AsciiStrToLower(name)) ||
+        !disowns(state, view, id, column))
+      continue;
+    throw invalid(view,
+                  fmt::format(R"(it reads a column that "{}" does not have, and "{}" has taken its place)",
+                              dimension->name, name));
+  }
 }
 
 std::vector<catalog::Views::Ptr> views_bound_anew(const State& before, const State& after) {

@@ -4,7 +4,6 @@
 
 #include "base/bugs.h"
 #include "catalog/model/room.h"
-#include "window/definition/bindings.h"
 
 namespace millrace::window {
 
@@ -58,6 +57,7 @@ void CompiledViews::check(Slot& slot) const {
   slot.fault.reset();
   try {
     check_bindings(*state_, *slot.def);
+    if (disowns_) check_column_names(*state_, *slot.def, disowns_);
   } catch (const std::exception& thrown) {
     const Error error = as_error(runtime_, thrown);
     slot.fault = error;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalog/service.h"
+#include "window/definition/bindings.h"
 #include "window/definition/view.h"
 
 namespace millrace::window {
@@ -18,7 +19,8 @@ class CompiledViews {
     uint64_t version = 0;
   };
 
-  CompiledViews(catalog::Service& catalog, Runtime& runtime) : catalog_(catalog), runtime_(runtime) {}
+  CompiledViews(catalog::Service& catalog, Runtime& runtime, DisownsColumn disowns)
+      : catalog_(catalog), runtime_(runtime), disowns_(std::move(disowns)) {}
 
   // These go by the catalog's present state.
   bool exists(ViewId id);
@@ -56,6 +58,7 @@ class CompiledViews {
 
   catalog::Service& catalog_;
   Runtime& runtime_;
+  DisownsColumn disowns_;  // It may be empty.
   std::shared_ptr<const catalog::State> state_;
   std::map<ViewId, Slot> slots_;
   std::set<ViewId> too_large_;
