@@ -179,6 +179,17 @@ def test_reads_that_each_fit_wait_for_each_other(make_cluster: MakeCluster) -> N
 
 
 @pytest.mark.slow
+def test_a_merger_of_sketches_by_meter(make_cluster: MakeCluster) -> None:
+    cluster = scan_with_eight_workers(make_cluster, 8)
+    for view in "abcd":
+        cluster[0].sql(f"""CREATE MATERIALIZED VIEW {view} AS
+                           SELECT window_end, id, approx_percentile(kw, 0.5), approx_count_distinct(kw)
+                           FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1, 2 HAVING sum(kw) > 0""")
+        assert_fits(cluster.nodes, lambda: cluster[0].sql(f"SELECT count(*) FROM {view}"))
+        cluster[0].sql(f"DROP MATERIALIZED VIEW {view}")
+
+
+@pytest.mark.slow
 def test_scans_of_several_views_do_not_count_on_the_same_room(make_cluster: MakeCluster) -> None:
     cluster = scan_with_eight_workers(make_cluster, 6)
     views = {"a": "id % 1000 AS k, count(*) FROM TUMBLE(t, ts, '1 second') GROUP BY 1, 2",

@@ -10,9 +10,10 @@ namespace {
 constexpr size_t kPartsInShardMax = 64;
 // New shards add to the work for a while, so a table whose finals are later than this does not ask for them.
 constexpr Duration kSplitsWithin = 5s;
-// What a cell takes beside its states while its pane is joined and packed: lists of groups, and its packed
-// form.
-constexpr size_t kJoiningCellBytes = 32;
+// What a cell takes beside its states while its pane is joined and packed: its place in lists of groups, and
+// so many times its packed size, for what its states point to, a buffer that doubles, and that buffer's copy.
+constexpr size_t kJoiningCellBytes = 16;
+constexpr size_t kPackedCopies = 4;
 
 // No fewer than its groups, and as many if no two partitions have the same.
 size_t cells_of_fullest_time(std::span<const PackedPane> panes) {
@@ -27,17 +28,26 @@ size_t cells_of_fullest_time(std::span<const PackedPane> panes) {
 // Panes are held packed, at a fraction of their size. Joining one with a few new cells makes all of it loose
 // again, beside its parts. That happens to one stretch between the windows' edges at a time.
 size_t ShardLeader::bytes_to_join(const Panes& held, std::span<const PackedPane> added) {
-  std::map<TimeRange, size_t> new_cells;
+  struct Arrival {
+    size_t cells = 0;
+    size_t bytes = 0;
+  };
+  std::map<TimeRange, Arrival> by_stretch;
   for (const PackedPane& pane : added) {
-    if (pane.id == 0) new_cells[held.set->between_edges(pane.range.begin)] += pane.cell_count;
+    if (pane.id != 0 || pane.cell_count == 0) continue;
+    Arrival& arrival = by_stretch[held.set->between_edges(pane.range.begin)];
+    arrival.cells += pane.cell_count;
+    arrival.bytes += pane.cells.size();
   }
   size_t most = 0;
-  for (const auto& [stretch, cells] : new_cells) {
+  for (const auto& [stretch, arrival] : by_stretch) {
     size_t held_cells = 0;
     for (const SharedPane& pane : held.within(stretch)) held_cells += pane->cell_count();
-    most = std::max({most, cells, std::min(held_cells, held.keys.rows)});
+    const size_t cells = std::max(arrival.cells, std::min(held_cells, held.keys.rows));
+    const size_t packed_bytes = kPackedCopies * arrival.bytes / arrival.cells;
+    most = std::max(most, cells * (held.set->cell_bytes + kJoiningCellBytes + packed_bytes));
   }
-  return most * (held.set->cell_bytes + kJoiningCellBytes);
+  return most;
 }
 
 // A set is shed once it has more than half the room. An answer that would take it far past that is not
