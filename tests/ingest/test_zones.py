@@ -194,11 +194,12 @@ def test_other_columns_come_to_need_a_zone_when_an_upgrade_is_finalized(
 
 def test_a_load_rounds_no_time_into_the_next_second(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], BERLIN, view=False, partitions=1)
-    for meter, (time, options) in enumerate([
-            ("2025-07-01T23:59:59.9999999Z", {}), ("2025-07-02 01:59:59.999999999", {}),
-            ("02.07.2025 01:59:59.9999995", {"date_order": "dmy"}), ("1751414399.9999998", {"epoch": "s"}),
-            ("1.7514143999999998e9", {"epoch": "s"}), ("1751414399999.9999", {"epoch": "ms"}),
-            ("1751414399999999.6", {"epoch": "us"}), ("2025-07-01T23:59:59.9999986Z", {})]):
+    times: list[tuple[str, dict[str, Any]]] = [
+        ("2025-07-01T23:59:59.9999999Z", {}), ("2025-07-02 01:59:59.999999999", {}),
+        ("02.07.2025 01:59:59.9999995", {"date_order": "dmy"}), ("1751414399.9999998", {"epoch": "s"}),
+        ("1.7514143999999998e9", {"epoch": "s"}), ("1751414399999.9999", {"epoch": "ms"}),
+        ("1751414399999999.6", {"epoch": "us"}), ("2025-07-01T23:59:59.9999986Z", {})]
+    for meter, (time, options) in enumerate(times):
         assert meters.post(f"meter,ts\n{meter},{time}\n", "text/csv", **options).json()["saved"] == 1
     with (meters.node.connect() as connection,
           connection.cursor().copy(f"COPY {meters.table} (meter, ts) FROM STDIN CSV") as copy):
