@@ -35,21 +35,27 @@ constexpr const char* kWithoutKey =
     "x "
     "FROM TUMBLE(t, ts, '1 hour') GROUP BY 1";
 
+const std::string kOtherDimension =
+    view_of("v", "id, sum(kw * cents)::numeric(12,3) AS x", records("t", "q"));
+const std::string kOtherStates = view_of("v", "id, max(kw * cents)::numeric(12,3) AS x", records("t", "p"));
+const std::string kStacked = view_of("above", "id, sum(x) AS x", "TUMBLE(v, window_start, '1 day')");
+const std::string kRetention = "ALTER MATERIALIZED VIEW v SET (retention = '1 year')";
+
 const Lines kChanges{
-    view_of("v", "id, sum(kw * cents)::numeric(12,3) AS x", records("t", "q")),
+    kOtherDimension,
     view_of("v", "id, avg(kw * cents)::numeric(12,3) AS x", records("t", "p")),
-    view_of("v", "id, max(kw * cents)::numeric(12,3) AS x", records("t", "p")),
+    kOtherStates,
     view_of("v", "id, sum(kw * cents)::numeric(12,3) AS x", records("t", "p"), ", site"),
     kWithoutKey,
     view_of("v WITH (revise_every = '7 seconds')", "id, sum(kw * cents)::numeric(12,3) AS x",
             records("t", "p")),
-    view_of("above", "id, sum(x) AS x", "TUMBLE(v, window_start, '1 day')"),
+    kStacked,
     view_of("above WITH (retention = '1 year')", "id, sum(x) AS x", "TUMBLE(v, window_start, '1 day')"),
     view_of("paired", "r.id, max(b.site) AS x",
             "TUMBLE(t, ts, '1 hour') r JOIN PREVIOUS(t, r.ts, within => '1 hour') b USING (id)"),
     "CREATE MATERIALIZED VIEW of_rows AS SELECT id, ts, site FROM t",
     "CREATE VIEW plain AS SELECT site FROM t",
-    "ALTER MATERIALIZED VIEW v SET (retention = '1 year')",
+    kRetention,
     "ALTER MATERIALIZED VIEW v SET (retention = '2 years')",
     "ALTER MATERIALIZED VIEW v RESET (retention)",
     "ALTER MATERIALIZED VIEW v SET (restate_within = '3 hours')",
@@ -62,6 +68,9 @@ const Lines kChanges{
     "DROP VIEW v",
     "DROP TABLE q",
 };
+
+// Every other round keeps to these, which mostly meet each other.
+const Lines kOfOneView{kOtherDimension, kOtherStates, kStacked, kRetention};
 
 // What may come before the write to a new table, which saves a part of the transaction.
 const Lines kMigration{
@@ -176,7 +185,7 @@ TEST_P(SerialOrder, TransactionsSideBySideLeaveWhatTheyWouldInSomeOrder) {
     std::vector<Lines> drafts;
     drafts.reserve(sessions.size());
     for (Session* session : sessions)
-      drafts.push_back(draft(*session, some_of(kChanges, 1 + random.below(2))));
+      drafts.push_back(draft(*session, some_of(round % 2 == 0 ? kChanges : kOfOneView, 1 + random.below(2))));
     // Some commits are on their way at once, so that only the catalog's replicas see both.
     std::vector<Lines> replies(sessions.size());
     for (size_t i = 0; i < sessions.size(); ++i) {
