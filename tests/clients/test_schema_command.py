@@ -156,12 +156,15 @@ def deeds(cluster: Cluster) -> dict[tuple[str, str], str | None]:
 
 
 def assert_rebuilds_the_rights(make_cluster: Callable[..., Cluster], history: list[str]) -> None:
-    """Some of the statements may be refused."""
+    """Some of the statements may be refused. Ann replaces any view, and an administrator does the rest."""
     original, rebuilt = secured(make_cluster()), secured(make_cluster())
     with original[0].connect(user="admin", password="pw") as admin:
         admin.execute(DEFINITIONS.encode())
         for statement in history:
-            assert ask(admin, statement).error in (None, "0LP01"), statement
+            if "OR REPLACE" in statement:
+                original[0].sql(statement, user="ann", password="pw")
+            else:
+                assert ask(admin, statement).error in (None, "0LP01"), statement
     subprocess.run(["psql", "-qX", "-v", "ON_ERROR_STOP=1", f"{rebuilt[0].dsn} user=admin"], text=True,
                    input=original.run("schema").stdout, env=os.environ | {"PGPASSWORD": "pw"}, check=True)
     assert deeds(rebuilt) == deeds(original)
@@ -176,7 +179,8 @@ ORPHANED = ["CREATE USER tom PASSWORD 'pw'", "GRANT read TO tom", "ALTER VIEW lo
     ["ALTER TABLE r OWNER TO ann", "REVOKE ALL ON r FROM ann"],
     ["GRANT USAGE ON SCHEMA lab TO bob", "GRANT SELECT ON lab.high TO bob", *ORPHANED],
     ["GRANT team TO bob", "GRANT USAGE ON SCHEMA lab TO bob", "GRANT SELECT ON lab.high TO team",
-     "GRANT read TO ann", "ALTER VIEW lab.high OWNER TO ann"]])
+     "GRANT read TO ann", "GRANT CREATE ON SCHEMA lab TO ann", "ALTER VIEW lab.high OWNER TO ann",
+     "CREATE OR REPLACE VIEW lab.high AS TABLE low"]])
 def test_the_script_gives_no_right_and_loses_none(make_cluster: Callable[..., Cluster],
                                                   history: list[str]) -> None:
     assert_rebuilds_the_rights(make_cluster, history)

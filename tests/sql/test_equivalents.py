@@ -5,7 +5,9 @@ import random
 import pytest
 
 from harness.cluster import Cluster
-from harness.meters import Meters, reading
+from harness.known import known_issue, where_it_shows
+from harness.meters import Meters, at, reading
+from harness.parquet import MEDIA_TYPE
 from harness.postgres import ask
 
 # Nights on which the clocks change by an hour, by half an hour, and at midnight.
@@ -69,3 +71,24 @@ def test_a_shown_definition_gives_the_views_rows(cluster: Cluster) -> None:
             session.execute(change.encode())
             queries = [text[text.index("SELECT"):] for text, in ask(session, shown).rows]
             assert [ask(session, query).rows[0][-1] for query in queries] == ["5.000"] * 3, queries
+
+
+@known_issue("connectors-4: the open column keeps a real by its shortest digits")
+def test_a_file_of_reals_is_a_duplicate_after_its_field_has_become_a_column(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = extra", view=False, partitions=1)
+    query = f"SELECT 1 AS meter, timestamptz '{at(0)}' AS ts, 1.1::real AS volts"
+    file = meters.node.http("/v1/sql", query, {"Accept": MEDIA_TYPE}).body
+    assert meters.post(file, MEDIA_TYPE).json()["saved"] == 1
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN volts float8")
+    with where_it_shows():
+        assert meters.post(file, MEDIA_TYPE).json().get("duplicate") == 1
+
+
+@known_issue("analyst-3: a window function reads all of a recursion, though a LIMIT needs only its start")
+def test_a_limit_ends_a_recursion_under_a_window_function(shared_cluster: Cluster) -> None:
+    with shared_cluster[0].connect() as session:
+        answer = ask(session, """WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM t)
+                                 SELECT lag(n) OVER () FROM t LIMIT 3""")
+    assert answer.error in (None, "22003")
+    with where_it_shows():
+        assert answer.rows == [("NULL",), ("1",), ("2",)]
