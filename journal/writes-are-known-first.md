@@ -49,6 +49,30 @@ Logging each report's age would cost a commit for each. Instead a report carries
 The second in which a named request counted as announced, the report after a stream's first rows with its exceptions for steady and wide feeds, the judgement by a write's first and latest batch, and the search among absences for a stream that the watermark was passing.
 Senders of earlier releases name no node, so they are still remembered for ten times their patience. Until an upgrade is finalized every write waits for its own log entry, or under layout 7 for none.
 
+## Measured
+
+Three nodes shared four cores of a very busy machine, so only large differences mean anything. The programs before and after ran alternately, three times each. Times are medians in milliseconds, from one connection.
+
+| write | before | after |
+|---|---|---|
+| A lone `INSERT`, 1.4 s after the last | 6.9, 9.9, 14.3 | 7.6, 10.6, 16.1 |
+| `INSERT` in a loop | 3.6, 22.4, 6.6 | 3.3, 2.6, 3.7 |
+| `BEGIN`, `INSERT`, `COMMIT` in a loop | 4.5, 5.1, 8.5 | 3.9, 2.8, 4.5 |
+| `COPY` of one row in a loop | 4.0, 4.3, 6.3 | 3.8, 2.2, 4.5 |
+| `UPDATE` of one key in a loop | 8.6, 7.5, 11.2 | 6.7, 8.7, 8.2 |
+| A named feed's HTTP request in a loop | 3.7, 4.0, 5.9 | 2.8, 4.5, 3.0 |
+
+So a lone `INSERT` takes 0.7 to 1.8 ms longer here, and on a slower disk one commit longer. Loops are no slower, since their ends no longer wait for the log.
+In `grid` with 40 feeds and 200,000 meters, the nodes sent 54,121, 54,458 and 56,011 messages in 25 s, against 53,957, 54,053 and 55,468 before. That run is too small to show a cost in processor time.
+A steady feed that goes through a node now pays one report for each request. One whose requests are over a second apart pays two commits at the clock for each. Neither was measured at size.
+
+## What is left
+
+- A named load of history is not named in a window that closes before its first live row.
+- If two processes of the library or of `millrace feed` send under one name, and one is silent for 3 s, its running request is passed without a name.
+- A client that is told to go ahead while no node reaches the clock is known only from its first row, or from its node's next report.
+- On a new table, a load that was given a feed's name still counts as a feed that has kept up, and holds live finals.
+
 ## A wrong guess
 
 Two tests of a clock without a majority began to fail, and the new commits were blamed. The wait for that clock had in fact always run to 2 s with bad luck, since each silent replica took its own second. They are now probed together.
