@@ -27,3 +27,4 @@ Each spawned task of the views and publications has an owner that knows what to 
 | Catch in tests and the simulation too | Rejected. They would miss what they are there to find. Only `millrace node` survives bugs, and the harness fails a test whose node has logged one |
 
 A segmentation fault cannot be caught, so [stored views are checked](valid-at-commit.md) as they load. A bug in a shard's planning that repeats still delays all views of that shard.
+The tasks of erasures and backups are not guarded, since they change stored data, so a bug in one of those still ends the node.
