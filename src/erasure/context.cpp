@@ -59,7 +59,9 @@ Task<PresentTime> present_time(Context context, partition::TableId table) {
   const Instant asked_at = context.runtime().now();
   const partition::ClockReading clock = co_await partition::read_clock(context.router, table);
   const partition::ClusterTime time = clock.time;
-  if (!time.is_sure()) throw Error(sqlstate::kUnavailable, "too few nodes are up to tell the time");
+  // A clock of an earlier release may pair a sure time with what it had confirmed before it knew any.
+  if (!time.is_sure() || clock.confirmed_time == kBeginningOfTime)
+    throw Error(sqlstate::kUnavailable, "too few nodes are up to tell the time");
   const Duration slack = context.runtime().now() - asked_at + partition::ClusterTime::kAgreement;
   const Timestamp own = context.runtime().wall_time();
   const Timestamp now = time.earliest - slack <= own && own <= time.latest + slack ? own : time.earliest;

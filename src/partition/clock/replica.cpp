@@ -296,8 +296,12 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
     if (reading.holding_feeds.size() == kHoldingFeedsNamed) break;
   }
   reading.retention_held_by = term_->timekeeper.retention_held_by(moment);
-  reading.confirmed_time = term_->timekeeper.confirmed_time(moment);
-  reading.set_back = term_->timekeeper.set_back(moment);
+  // Readers compare these with `time`, which may have become known or sure while a commit was awaited.
+  Moment present = moment;
+  present.now = runtime_.now();
+  present.cluster_time = reading.time.earliest;
+  reading.confirmed_time = term_->timekeeper.confirmed_time(present);
+  reading.set_back = term_->timekeeper.set_back(present);
   reading.kept_for_dropped_view = committed_.dropped_size;
   if (!moment.partitions_available) reading.unavailable = term_->node_reports.unavailable(moment.now);
   return reading;
