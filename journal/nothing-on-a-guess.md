@@ -15,6 +15,9 @@ Each time the code could not know, and chose the side that deletes. Now it refus
 A request that states its progress reports only a median, without a count. Those are judged apart, and both kinds must agree.
 A time from `now()` looks just like a live meter's, so the statement marks its request. Leaving out all unnamed writes instead would have made every table that a driver feeds wait for the operator.
 
+The return of clocks that were slow is a leap too. Following it unasked, as far as the time that was once confirmed, would also follow fast clocks that were set right and then go wrong again.
+`test_rows_set_aside_under_slow_clocks_stay_for_the_retention` relied on one record to confirm that return, and now has the operator do it.
+
 ## Invalid rows in an erasure
 
 | option | verdict |

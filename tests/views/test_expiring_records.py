@@ -243,6 +243,9 @@ def test_rows_set_aside_under_slow_clocks_stay_for_the_retention(
     eventually(lambda: readings.send(reading(1, next(seconds)), on_error="aside").status == 200)
     aside = readings.aside("ts")
 
+    # The clocks' return is a leap ahead, which a few records do not confirm.
+    eventually(lambda: readings.node.sql("SELECT time_confirmed FROM millrace.tables") == [(False,)])
+    readings.node.sql(f"CALL confirm_time(to_timestamp({time.time()}))")
     readings.node.sql(f"ALTER TABLE {readings.table} SET (retention = '7 days')")
     eventually(lambda: readings.send(reading(1, next(seconds))) and
                not readings.node.sql(f"SELECT 1 FROM {readings.table} WHERE ts < '{at(0)}'"))
