@@ -23,6 +23,8 @@ struct Position {
   Timestamp spared_before = kBeginningOfTime;
   Since<8> since_8;
   TopicMark topic;
+  Since<9> since_9;
+  bool topic_has_message = false;  // See TopicSink::Progress.
 };
 
 class Checkpoint {

@@ -164,7 +164,7 @@ class Sender::Attempt {
             .room = {room, surroundings_.windows.spill_space()},
             .closed_through = format_->shown(window::closed_through(format_->windows(), seal))},
         TopicSink::Progress{
-            checkpoint_.position().topic,
+            checkpoint_.position().topic, checkpoint_.position().topic_has_message,
             [this] { return format_->shown(Cursor::parse(checkpoint_.position().cursor).through); },
             [this] { return checkpoint_.save(); }, [this](TimeRange ends) { return vouch_for(ends); }},
         observer);

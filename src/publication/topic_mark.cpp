@@ -88,13 +88,6 @@ bool TopicMark::is_cut_after(Timestamp through, Offsets now) const {
   return false;
 }
 
-bool TopicMark::has_committed(Timestamp through) const {
-  return std::ranges::any_of(partitions, [&](const Partition& partition) {
-    return partition.last_end != kBeginningOfTime &&
-           (partition.last_end <= through ? partition.end : partition.in_doubt_from) > partition.begin;
-  });
-}
-
 void TopicMark::note_ends(Offsets now) {
   for (size_t i = 0; i < std::min(partitions.size(), now.size()); ++i) {
     if (std::exchange(partitions[i].end, now[i].end) < now[i].end) partitions[i].awaits_marker = false;

@@ -50,8 +50,6 @@ struct TopicMark {
   bool is_cut(Offsets now) const;
   // Whether Kafka may have deleted a message of a window that ends after `through`, which is the cursor's.
   bool is_cut_after(Timestamp through, Offsets now) const;
-  // Whether some message is sure to have been committed, and was not just about to be.
-  bool has_committed(Timestamp through) const;
 
   // No transaction is open.
   void note_ends(Offsets now);

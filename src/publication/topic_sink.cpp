@@ -127,7 +127,6 @@ Task<std::set<Timestamp>> TopicSink::open(Timestamp through) {
   const Offsets offsets = co_await topic_->offsets();
   co_await choose_mode(offsets, through);
   co_await check_topic(offsets, 0);
-  const bool has_committed = mark_.has_committed(through);
   if (options_.mode == Mode::kUnstated) {
     mark_.note_unmarked(offsets, options_.closed_through, through);  // As a sender of 0.5.1 may have.
   } else {
@@ -138,7 +137,7 @@ Task<std::set<Timestamp>> TopicSink::open(Timestamp through) {
   if (!options_.has_sent) co_return later;
   recent_ = co_await read_back({.begin = through + 1us}, &later);
   // Then all of it has been read. It is another topic of that name, though its offsets have not shown that.
-  if (has_committed && !has_met_own_message_) {
+  if (progress_.has_message && !options_.may_be_behind && !has_met_own_message_) {
     mark_.lost_through = mark_.last_end;
     recent_.lost_through = std::max(recent_.lost_through, mark_.last_end);
   }
@@ -168,8 +167,12 @@ Task<> TopicSink::choose_mode(const Offsets& offsets, Timestamp through) {
                               : TopicMark::of_unused(options_.topic, is_log, offsets);
   }
   const bool is_log = mark_.is_log || options_.mode == Mode::kAppend;
-  if (mark_.topic != options_.topic || is_log != mark_.is_log)
-    mark_ = mark_.moved_to(options_.topic, is_log, offsets);
+  if (mark_.topic != options_.topic || is_log != mark_.is_log) move_mark(is_log, offsets);
+}
+
+void TopicSink::move_mark(bool is_log, const Offsets& offsets) {
+  mark_ = mark_.moved_to(options_.topic, is_log, offsets);
+  progress_.has_message = false;
 }
 
 Task<> TopicSink::check_topic(const Offsets& offsets, uint64_t written) {
@@ -181,7 +184,7 @@ Task<> TopicSink::check_topic(const Offsets& offsets, uint64_t written) {
   if (!fault.empty() && mark_.fault.empty()) {
     // The messages that are now aborted lengthen the topic, so the next sender might not see the fault.
     if (mark_.last_end == kBeginningOfTime || (is_made_anew && !needs_compaction())) {
-      mark_ = mark_.moved_to(options_.topic, mark_.is_log, offsets);
+      move_mark(mark_.is_log, offsets);
     } else {
       mark_.fault = fault;
     }
@@ -319,6 +322,7 @@ void TopicSink::queue(MessageRun run) {
   for (const TopicMessage& message : run.messages)
     unwritten_bytes_ += message.key.size() + message.value.size();
   uncommitted_ += run.messages.size();
+  ends_with_tombstone_ = run.messages.back().value.empty();
   unwritten_.push_back(std::move(run));
 }
 
@@ -366,8 +370,11 @@ Task<> TopicSink::commit() {
     if (needs_compaction()) {
       for (TopicMark::Partition& partition : mark_.partitions) partition.landmarks.clear();
     }
+    // Compaction spares the last message, unless that is a tombstone.
+    if (ends_with_tombstone_) progress_.has_message = false;
     co_await progress_.save();
     co_await topic_->commit();
+    progress_.has_message = !ends_with_tombstone_;
     observer_.note_answer(std::exchange(uncommitted_, 0));
   }
   uncommitted_ends_.clear();

@@ -29,6 +29,8 @@ class TopicSink final : public Sink {
   // The publication's position.
   struct Progress {
     TopicMark& mark;
+    // Whether a message has surely been committed to the mark's topic, which compaction cannot remove.
+    bool& has_message;
     std::function<Timestamp()> through;  // Of the cursor that would be saved now.
     std::function<Task<>()> save;
     // Whether these windows still have a row for each key that was sent. If a change that it has yet to hear
@@ -84,6 +86,7 @@ class TopicSink final : public Sink {
   Task<Known> read_back(TimeRange ends, std::set<Timestamp>* found = nullptr);
   Task<Reading> read_once(TopicReader& reader, const Offsets& partitions, const TopicMark& mark,
                           TimeRange ends, std::set<Timestamp>* found);
+  void move_mark(bool is_log, const Offsets& offsets);
   Task<int64_t> find_start(TopicReader& reader, int32_t partition, TopicReader::Offsets offsets,
                            Timestamp end);
 
@@ -110,6 +113,7 @@ class TopicSink final : public Sink {
   std::vector<MessageRun> unwritten_;
   size_t unwritten_bytes_ = 0;
   uint64_t uncommitted_ = 0;
+  bool ends_with_tombstone_ = false;  // Of those.
   std::set<Timestamp> uncommitted_ends_;
   Signal committed_;
   MemoryCharge charge_;

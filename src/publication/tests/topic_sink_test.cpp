@@ -38,8 +38,9 @@ TEST(TopicSink, ALongRestatementReadsTheTopicOnlyAFewTimes) {
   const Room room{100, std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics())};
   FullTopic observer;
   TopicMark mark;
-  TopicSink sink(runtime, std::make_unique<FullTopic>(), {"p", "t", Mode::kUpsert, true, false, room}, {mark},
-                 observer);
+  bool has_message = false;
+  TopicSink sink(runtime, std::make_unique<FullTopic>(), {"p", "t", Mode::kUpsert, true, false, room},
+                 {mark, has_message}, observer);
   world.run(sink.open(timestamp(kWindows)));
   for (int64_t end = 1; end <= kWindows; ++end) {
     const TimeRange ends{timestamp(end), timestamp(end + 1)};
@@ -72,12 +73,40 @@ TEST(TopicSink, DoesNotBelieveInARowWhoseTombstoneWasCompactedDuringTheReading) 
   const Room room{1 << 20, std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics())};
   FullTopic observer;
   TopicMark mark;
+  bool has_message = false;
   TopicSink sink(runtime, std::make_unique<CompactingTopic>(), {"p", "t", Mode::kUpsert, true, false, room},
-                 {mark}, observer);
+                 {mark, has_message}, observer);
   world.run(sink.open(timestamp(0)));
   // These are the windows whose rows would be given tombstones.
   EXPECT_EQ(world.run(sink.clear({timestamp(1), timestamp(2)}, {})), std::set<Timestamp>());
   EXPECT_EQ(runtime.metrics()["publication_read_back_messages_total"], 1);
+}
+
+// Its offsets are those of messages that no reader gets.
+struct BlankTopic final : FullTopic {
+  Task<std::unique_ptr<TopicReader>> open_reader() override { co_return std::make_unique<BlankTopic>(); }
+  Task<Fetched> read(int32_t /*partition*/, Offsets offsets) override {
+    co_return Fetched{.next = offsets.end};
+  }
+};
+
+TEST(TopicSink, TakesATopicWithoutItsMessagesForAnotherOnlyIfOneMustBeThere) {
+  using Offsets = std::vector<TopicReader::Offsets>;
+  sim::World world(1);
+  sim::Machine& machine = world.add_node("n:1");
+  machine.start();
+  Runtime& runtime = machine.runtime();
+  const Room room{1 << 20, std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics())};
+  FullTopic observer;
+  for (bool has_message : {false, true}) {
+    // A change of a window that the cursor has passed. The mark is the same whether or not it was committed.
+    TopicMark mark = TopicMark::of_unused("t", true, Offsets{{0, 0}});
+    mark.note_written(Offsets{{0, 1}}, timestamp(10), timestamp(10));
+    TopicSink sink(runtime, std::make_unique<BlankTopic>(), {"p", "t", Mode::kAppend, true, false, room},
+                   {mark, has_message}, observer);
+    world.run(sink.open(timestamp(10)));
+    EXPECT_EQ(mark.lost_through, has_message ? timestamp(10) : kBeginningOfTime);
+  }
 }
 
 TEST(TopicMark, KnowsANewTopicThatHasOutgrownTheOld) {
