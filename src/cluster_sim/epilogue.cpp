@@ -191,8 +191,8 @@ std::string Epilogue::run(std::string_view what, Task<std::string> command) {
 }
 
 void Epilogue::wait(Duration time) {
-  run_until("time to pass",
-            [&, end = stage_.world.elapsed() + time] { return stage_.world.elapsed() >= end; });
+  const Duration end = stage_.world.elapsed() + time;
+  while (!is_reached([&] { return stage_.world.elapsed() >= end; })) continue;
 }
 
 void Epilogue::run_until(std::string_view what, const std::function<bool()>& done) {
