@@ -14,9 +14,11 @@ constexpr size_t kFilesMax = 4;
 constexpr size_t kRoomsPerFile = 16;
 // Paired with the digest of a key that has had a tombstone. Any pair of the key itself is newer.
 constexpr std::string_view kHashedTombstone = "-";
+// Each step of a division writes a page for every part.
+constexpr size_t kPartsMax = 16;
 
-size_t share_of(std::string_view key, size_t shares) {
-  return shares == 1 ? 0 : XXH3_64bits(key.data(), key.size()) % shares;
+size_t share_of(std::string_view key, size_t shares, uint64_t seed = 0) {
+  return shares == 1 ? 0 : XXH3_64bits_withSeed(key.data(), key.size(), seed) % shares;
 }
 
 // Empty for a tombstone.
@@ -60,24 +62,44 @@ void PairLog::visit_all(const Visit& visit) const {
   for (size_t page = 0; page < pages(); ++page) visit_page(page, visit);
 }
 
-Replacement::Replacement(PairLog before, const Room& room)
-    : room_(room),
-      before_(std::move(before)),
-      shares_(1 + (before_.text_bytes() + before_.size() * kBytesPerEntry) / room.bytes) {
-  load_share();
+Replacement::Replacement(PairLog before, const Room& room) : room_(room), step_bytes_(room.bytes) {
+  const size_t rooms = 1 + (before.text_bytes() + before.size() * kBytesPerEntry) / room.bytes;
+  share_ = {.before = std::move(before), .rooms = rooms};
+  if (rooms == 1) begin_share();
 }
 
-bool Replacement::is_in_share(std::string_view key) const { return share_of(key, shares_) == share_; }
-
-void Replacement::load_share() {
-  before_.visit_all([this](std::string_view key, std::string_view digest) {
-    if (!is_in_share(key) || digest == kHashedTombstone) return;
-    if (digest.empty()) {
+void Replacement::begin_share() {
+  Share& share = share_.value();
+  if (share.rooms > 1) {
+    const size_t parts = std::min(share.rooms, kPartsMax);
+    for (size_t part = 0; part < parts; ++part)
+      parts_.push_back({.rooms = (share.rooms + parts - 1) / parts, .depth = share.depth + 1});
+    file_ = std::make_shared<SpillFile>(room_.disk);
+  }
+  std::exchange(share.before, {}).visit_all([this](std::string_view key, std::string_view digest) {
+    if (digest == kHashedTombstone) return;
+    if (!parts_.empty()) {
+      divide(&Share::before, key, digest);
+    } else if (digest.empty()) {
       unmatched_.erase(std::string(key));
     } else {
       unmatched_[std::string(key)] = digest;
     }
   });
+}
+
+void Replacement::divide(PairLog Share::* log, std::string_view key, std::string_view value) {
+  (parts_[share_of(key, parts_.size(), parts_.front().depth)].*log).add(key, value);
+  unspilled_bytes_ += key.size() + value.size();
+  if (unspilled_bytes_ >= step_bytes_) spill_parts();
+}
+
+void Replacement::spill_parts() {
+  for (Share& part : parts_) {
+    part.before.spill(file_);
+    part.rows.spill(file_);
+  }
+  unspilled_bytes_ = 0;
 }
 
 bool Replacement::match(TopicMessage& row) {
@@ -91,35 +113,45 @@ bool Replacement::match(TopicMessage& row) {
 
 Messages Replacement::filter(Messages rows) {
   Messages news;
-  for (TopicMessage& row : rows) {
-    if (!is_in_share(row.key)) {
-      deferred_.add(row.key, row.value);
-    } else if (match(row)) {
-      news.push_back(std::move(row));
+  if (share_.value().rooms == 1) {
+    for (TopicMessage& row : rows) {
+      if (match(row)) news.push_back(std::move(row));
     }
+    return news;
   }
-  if (deferred_.text_bytes() - spilled_text_bytes_ >= room_.bytes) {
-    if (!file_) file_ = std::make_shared<SpillFile>(room_.disk);
-    deferred_.spill(file_);
-    spilled_text_bytes_ = deferred_.text_bytes();
-  }
+  uint64_t bytes = 0;
+  for (const TopicMessage& row : rows) bytes += row.key.size() + row.value.size();
+  step_bytes_ = std::max(step_bytes_, bytes);
+  if (parts_.empty()) begin_share();
+  for (const TopicMessage& row : rows) divide(&Share::rows, row.key, row.value);
   return news;
 }
 
 std::optional<Messages> Replacement::next() {
-  if (share_ == shares_) return std::nullopt;
+  if (!share_) {
+    if (waiting_.empty()) return std::nullopt;
+    share_ = std::move(waiting_.back());
+    waiting_.pop_back();
+    next_page_ = 0;
+    begin_share();
+  } else if (share_->rooms > 1 && parts_.empty()) {
+    begin_share();  // The window has no rows.
+  }
   Messages messages;
-  if (next_page_ < deferred_.pages()) {
-    deferred_.visit_page(next_page_++, [&](std::string_view key, std::string_view value) {
-      if (!is_in_share(key)) return;
+  for (uint64_t bytes = 0; next_page_ < share_->rows.pages(); ++next_page_) {
+    if (bytes >= step_bytes_) return messages;
+    share_->rows.visit_page(next_page_, [&](std::string_view key, std::string_view value) {
+      bytes += key.size() + value.size();
+      if (!parts_.empty()) return divide(&Share::rows, key, value);
       if (TopicMessage row{std::string(key), std::string(value)}; match(row))
         messages.push_back(std::move(row));
     });
-    return messages;
   }
   for (const auto& [key, digest] : std::exchange(unmatched_, {})) messages.push_back({key});
-  next_page_ = 0;
-  if (++share_ < shares_) load_share();
+  spill_parts();
+  std::ranges::move(std::exchange(parts_, {}), std::back_inserter(waiting_));
+  file_ = nullptr;
+  share_.reset();
   return messages;
 }
 

@@ -54,7 +54,7 @@ class PairLog {
 };
 
 // Turns the rows of a window that comes whole into the messages that the topic lacks. If the old keys do not
-// fit in memory, it divides them by their hashes, and deals with one share at a time.
+// fit in memory, it divides them and the rows by their hashes, again and again, until each share fits.
 class Replacement {
  public:
   // `before` is from SentRows::take().
@@ -66,20 +66,30 @@ class Replacement {
   std::optional<Messages> next();
 
  private:
-  void load_share();
-  bool is_in_share(std::string_view key) const;
+  // The keys that some hashes have in common.
+  struct Share {
+    PairLog before;
+    PairLog rows;
+    size_t rooms = 1;    // How many its old keys would fill.
+    uint64_t depth = 0;  // How often it has been divided.
+  };
+
+  void begin_share();
+  // Into one of `parts_`.
+  void divide(PairLog Share::* log, std::string_view key, std::string_view value);
+  void spill_parts();
   // Whether it differs from the old row. Either way that has not left.
   bool match(TopicMessage& row);
 
   Room room_;
-  PairLog before_;
-  PairLog deferred_;  // The rows of all shares but the first.
-  std::shared_ptr<SpillFile> file_;
-  uint64_t spilled_text_bytes_ = 0;
-  size_t shares_;
-  size_t share_ = 0;
-  size_t next_page_ = SIZE_MAX;
-  boost::unordered_flat_map<std::string, std::string> unmatched_;  // The share's old rows.
+  uint64_t step_bytes_;         // As much as it has been given at once, or the room if that is more.
+  std::optional<Share> share_;  // The one at hand.
+  size_t next_page_ = 0;        // Of its rows.
+  boost::unordered_flat_map<std::string, std::string> unmatched_;  // Its old rows, if they fit.
+  std::vector<Share> parts_;                                       // Otherwise it is divided into these.
+  std::shared_ptr<SpillFile> file_;                                // Theirs.
+  uint64_t unspilled_bytes_ = 0;
+  std::vector<Share> waiting_;
 };
 
 // Knows the messages of one range of windows. That shrinks to fit in its room, and in 64 times as much disk.

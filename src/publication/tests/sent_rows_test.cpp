@@ -63,6 +63,37 @@ TEST(Replacement, SendsJustTheDifferenceInAnyRoom) {
   }
 }
 
+// A step reads about as much as a batch of rows.
+TEST(Replacement, TakesFewStepsForAWindowFarLargerThanItsRoom) {
+  constexpr int kBatches = 50;
+  constexpr int kBatchRows = 40;
+  sim::World world(1);
+  sim::Machine& machine = world.add_node("n:1");
+  machine.start();
+  Runtime& runtime = machine.runtime();
+  const Room room{1'000, std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics())};
+  SentRows sent({.begin = timestamp(1)}, room, runtime.memory());
+  std::vector<Messages> batches(kBatches);
+  for (int group = 0; group < kBatches * kBatchRows; ++group) {
+    const TopicMessage row{"group " + std::to_string(group), std::string(200, 'x')};
+    sent.recall(timestamp(1), row);
+    batches[group / kBatchRows].push_back(row);
+  }
+  batches[7][7].value = "changed";
+  batches[9].pop_back();
+
+  Replacement replacement(sent.take(timestamp(1)), room);
+  RowsByKey news;
+  const auto note = [&](const Messages& messages) {
+    for (const TopicMessage& message : messages) news[message.key] = message.value;
+  };
+  for (const Messages& batch : batches) note(replacement.filter(batch));
+  int steps = 0;
+  for (std::optional<Messages> messages; (messages = replacement.next()); ++steps) note(*messages);
+  EXPECT_EQ(news, (RowsByKey{{"group 287", "changed"}, {"group 399", ""}}));
+  EXPECT_LT(steps, kBatches * kBatchRows);
+}
+
 TEST(Keys, LoseTrailingZerosOnlyInNumbers) {
   EXPECT_EQ(without_trailing_zeros(R"({"a\"1.0": [10.00, 100, 0.010, "2.50"]})"),
             R"({"a\"1.0": [10, 100, 0.01, "2.50"]})");
