@@ -31,3 +31,9 @@ A precompiled header has absolute paths, so a cached one is of no use in another
 Instead `.ci/run` can show each clone at one fixed path, in a mount namespace of its own. That changes no flag, and does nothing on a machine that has not asked for it.
 
 **Left open.** After a change of only a comment in a precompiled header, ccache can return the old one, and clang refuses it. Adding or removing a line there helps. A fresh machine cannot meet this.
+
+## A test that passed by its seed
+
+`LargeViews.RevisionsThatTogetherOutgrowTheMemoryPauseAndFinalsGoOn` gave a small view 15 s to be revised, to show that it was not paused for 20 s with the large ones. Its slide was 10 s.
+Shards revise at multiples of that, and at least a slide apart, so a revision at 2 s is followed by one at 20 s. The manual allows that, and the test passed only while its first revision fell just after a multiple. It failed for 5 of 43 seeds, and for its own once writes took a round trip longer.
+The small view now has a slide of 5 s. The limit and the seed are the same, and 44 of 44 seeds pass.

@@ -236,7 +236,8 @@ TEST(Pages, OfAnOpenWindowAreTheSameInWhateverOrderAMergerHasItsGroups) {
 
 TEST_F(LargeViews, RevisionsThatTogetherOutgrowTheMemoryPauseAndFinalsGoOn) {
   form(3, 1, {}, size_t{32} << 20);
-  const TestView& small = create({.window = {10s, 10s}, .keys = {"district"}});
+  // Its revisions are at most two slides apart, which tells them from a pause of 20 s.
+  const TestView& small = create({.window = {5s, 5s}, .keys = {"district"}});
   for (int n = 0; n < 60; ++n) create({.window = {10s, 10s}, .keys = {"meter"}, .skipped = 2 * (n % 2)});
   write({}, kStart - 20s);
   subscribe(0, all_views());
