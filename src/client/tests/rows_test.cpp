@@ -47,7 +47,8 @@ TEST_F(RowsTest, ATimeThatComesTwiceIsInTheStatedPass) {
 TEST_F(RowsTest, AnEventTimeGoesByTheFeedsZoneAndThenByTheTables) {
   EXPECT_THROW(add(int64_t{1}, "1970-01-02 00:00"), Error);
   EXPECT_TRUE(rows_.empty());
-  add(int64_t{1}, "1970-01-02 00:00Z", std::string_view("1970-01-02 00:00"));
+  EXPECT_THROW(add(int64_t{1}, "1970-01-02 00:00Z", std::string_view("1970-01-02 00:00")), Error);
+  add(int64_t{1}, "1970-01-02 00:00Z", std::string_view("1970-01-02 00:00Z"));
 
   partition::TableDef zoned = table();
   zoned.options.zone = "Europe/Berlin";
