@@ -12,6 +12,31 @@ namespace {
 // With a short feed_timeout, the clock forgets a sender that it has not heard for 30 s.
 constexpr Duration kJudgedFor = 25s;
 
+// It then answers with what it has committed, though it may have moved the watermark further.
+bool is_clock_full(const Deployment& nodes) {
+  const consensus::GroupId group{Scenario::kTable, partition::kClock};
+  const std::optional<size_t> leader = nodes.leader_of(group);
+  return leader && !nodes.node(*leader)->groups.find(group)->has_room();
+}
+
+// The clock's state as a write begins.
+struct Beginning {
+  std::optional<Timestamp> watermark;
+  // Earlier rows were late before it began: behind the watermark, or behind its own feed's progress.
+  Timestamp owed_from = kEndOfTime;
+};
+
+Task<Beginning> read_beginning(const Deployment& nodes, partition::Router& router, std::string feed) {
+  const bool was_full = is_clock_full(nodes);
+  const partition::ClockCommand::Answer answer =
+      co_await partition::command_clock(router, Scenario::kTable, partition::ClockCommand::Read{});
+  const std::optional<Timestamp> watermark = answer.reading.marks.watermark;
+  if (was_full || is_clock_full(nodes)) co_return {watermark};
+  const auto own = std::ranges::find(answer.feeds, feed, &partition::FeedStatus::feed);
+  const auto progress = feed.empty() || own == answer.feeds.end() ? std::nullopt : own->progress;
+  co_return {watermark, std::max(watermark, progress).value_or(kBeginningOfTime)};
+}
+
 }  // namespace
 
 void LongWrites::tick() {
@@ -70,14 +95,15 @@ Task<> LongWrites::write_slowly(size_t at, partition::TablePtr table) {
   // While the clock is out of reach it begins unheard, and partitions speak for it. UnheardWriters tests
   // that.
   const bool was_heard = request.unheard().empty();
-  const auto first = (co_await partition::read_clock(node.router, table->id)).marks.watermark;
+  const auto [first, owed_from] = co_await read_beginning(stage_.nodes, node.router, feed);
   co_await sleep(machine.runtime(), lasts);
 
   // An unnamed write whose rows are not known may go back to where the watermark was.
   const Timestamp time = known || !feed.empty() ? ahead : first.value_or(Scenario::kFirstEventTime);
   const partition::ClockState marks = (co_await partition::read_clock(node.router, table->id)).marks;
   if (!machine.running()) co_return;
-  if (was_heard && first <= time && marks.watermark > time && stage_.world.elapsed() - began < kJudgedFor) {
+  if (was_heard && owed_from <= time && marks.watermark > time &&
+      stage_.world.elapsed() - began < kJudgedFor) {
     ++stage_.counters["writes_passed"];
     const std::string name = feed.empty() ? std::string(partition::Holds::kWrites) : feed;
     if (std::ranges::count(marks.missing_feeds({time, time + 1us}), name) == 0)
