@@ -7,3 +7,4 @@
 - **Rejected.** A least size for a share would have changed only the simulation's tiny rooms.
 - **Cost.** Such a window's old keys are written to disk once more, and its rows again if the keys take over 16 times their room. None of its rows is sent before the last has come, where one share's were.
 - **Test.** `Replacement.TakesFewStepsForAWindowFarLargerThanItsRoom`. The fix shifts the seed's schedule, so the seed proves nothing.
+- **Seed 810** on `698837b0` showed it too: after a recovery its sender met no error, and took some 12,700 steps in `end_replacement` without catching up. It passes with the fix, though its schedule may have shifted too.
