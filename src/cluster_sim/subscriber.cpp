@@ -15,6 +15,8 @@ using window::Status;
 constexpr std::array kEmits = {Emit::kAll, Emit::kFinal, Emit::kChanges};
 constexpr Duration kFinalDelayMax = 5s;
 constexpr Duration kWholePeriod = 30s;
+// A few seconds of unread messages can fill their eighth of this.
+constexpr size_t kTinyMemoryBytes = 8 << 20;
 constexpr Timestamp kBeforeAllWindows = Scenario::kBeforeAllWindows;
 
 }  // namespace
@@ -103,7 +105,11 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
       ++stage_.counters["subscriptions_ended_by_vacuum"];
       co_return seat_.leave();
     }
-    if (stage_.scenario.has_spools() && error.is(sqlstate::kOutOfMemory) && stalled_for > 0s) {
+    const bool may_be_evicted =
+        stage_.scenario.has_spools()
+            ? stalled_for > 0s
+            : stage_.scenario.memory_bytes <= kTinyMemoryBytes && stalled_for >= window::kStall;
+    if (may_be_evicted && error.is(sqlstate::kOutOfMemory)) {
       ++stage_.counters["subscribers_evicted"];
       co_return seat_.leave();
     }
