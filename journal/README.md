@@ -16,6 +16,7 @@ Entries use the names that the code had when they were written.
 - [Bases and deltas on a leader](bases-and-deltas-on-a-leader.md)
 - [The benchmark's design](benchmark.md)
 - [Buckets and shared tasks](buckets-and-shared-tasks.md)
+- [A bug fails the work that meets it, and not the node](bugs-fail-their-work.md)
 - [The catalog and placement](catalog.md)
 - [Work that falls behind makes no more](catching-up.md)
 - [One function says which windows have changed](changed-windows.md)
@@ -24,6 +25,7 @@ Entries use the names that the code had when they were written.
 - [Making any set of views cheap](cheap-views.md)
 - [Checking slices and deltas from outside](checking-the-new-panes.md)
 - [A second reading of the checks that changed before 0.6.0](checks-changed-before-0.6.0.md)
+- [A second reading of the checks that changed with the fixes of five kinds](checks-changed-with-five-kinds.md)
 - [A second reading of the checks that changed with pages, widths and PREVIOUS](checks-changed-with-pages-and-widths.md)
 - [Checks that 0.6's breaks loosened more than they had to](checks-that-could-be-stricter.md)
 - [Windows that are closed on the right](closed-windows.md)
@@ -34,12 +36,15 @@ Entries use the names that the code had when they were written.
 - [A change should cost what it changes](cost-of-changes.md)
 - [What steady late records cost subscribers of whole windows](cost-of-late-records.md)
 - [What ending the wrong answers cost `hub`](cost-of-the-fixes-of-0.6.md)
+- [What the fixes of the catalog, holds, erasure, equivalents and receivers cost](cost-of-the-fixes-of-five-kinds.md)
 - [What the simulation's seeds cost](cost-of-the-simulation.md)
 - [Where the hub's time goes](costs-of-the-hub.md)
 - [Crowds of subscribers on the event loop](crowds-of-subscribers.md)
+- [How a subscription's cursor gets through a query](cursors-through-operators.md)
 - [DEFAULT and varchar(n) in stream tables](defaults-and-lengths-in-stream-tables.md)
 - [From the mergers to the subscribers](delivery-of-large-results.md)
 - [Late records travel as delta panes](delta-panes.md)
+- [Making a whole run dependable](dependable-ci.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
 - [Dropping a column](drop-column.md)
 - [Background work names the errors that it expects, and a broken invariant still ends the node](dropped-errors.md)
@@ -84,6 +89,7 @@ Entries use the names that the code had when they were written.
 - [Late records are ordinary rows, and a restatement moves nothing](late-records.md)
 - [Looking up and storing late rows](late-rows-on-disk.md)
 - [Layout 8 runs beside 0.5.1 alone](layout-8.md)
+- [Layout 9 opens beside a frozen layout 8](layout-9.md)
 - [Ordered folders, ordinary names, and checks that run side by side](layout-and-ci.md)
 - [Leadership by load](leaders-by-load.md)
 - [Leaders without panes](leaders-without-panes.md)
@@ -97,6 +103,7 @@ Entries use the names that the code had when they were written.
 - [Mergers stay, and a table spreads in one step](mergers-stay.md)
 - [Mergers that a failure cannot multiply](mergers.md)
 - [Metrics by table, and the console's lists](metrics-and-console-lists.md)
+- [Nothing is deleted on a guess](nothing-on-a-guess.md)
 - [One event loop a node, with workers beside it](one-loop-and-workers.md)
 - [One SQL text has one meaning](one-meaning.md)
 - [One queue of reads on each leader](one-queue-of-reads.md)
@@ -123,6 +130,7 @@ Entries use the names that the code had when they were written.
 - [Query plans](query-plans.md)
 - [Records are cut first, and parsed a column at a time](readers.md)
 - [Receipts outlive their table](receipts-outlive-tables.md)
+- [`millrace schema` runs its own script](rehearsed-script.md)
 - [Fewer events: relays, leaders and groups](relays-and-leaders.md)
 - [Faults found by rereading the manual's caveats](release-review.md)
 - [Raft on one shared log](replication.md)
@@ -188,6 +196,7 @@ Entries use the names that the code had when they were written.
 - [The watermark takes its turn among transactions](turns-among-transactions.md)
 - [Input that can be read in two ways](unclear-input.md)
 - [Memory that nothing counted: uploads in flight, and lists of changed groups](uploads-in-flight.md)
+- [The catalog checks what a commit leaves, as it applies it](valid-at-commit.md)
 - [Reading and printing values](value-formats.md)
 - [A view on a view is recomputed from its source's rows](views-on-views.md)
 - [Standing queries](views.md)
@@ -200,7 +209,9 @@ Entries use the names that the code had when they were written.
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
 - [What the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Who leaves out a final that has no row for its subscriber](who-leaves-out-empty-finals.md)
 - [Widths of pane sets](widths-of-pane-sets.md)
 - [A witness outside the machine](witness-outside.md)
 - [The write path: where a record's time goes](write-path.md)
+- [A write is known before it shows](writes-are-known-first.md)
 - [When most clocks are wrong](wrong-clocks.md)
