@@ -28,6 +28,8 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kPatience = 60s;
 // VACUUM waits for savers that rest three times as long as they work.
 constexpr Duration kSaversPatience = 10min;
+// A page takes a round trip, and is read once to compare its window and once to send it.
+constexpr Duration kPageTime = 20ms;
 // Past the end of every window that has records.
 constexpr Duration kLongestWindow = 30s;
 constexpr double kBackupChance = 0.3;
@@ -141,9 +143,18 @@ class Run {
         read_somewhere([&](size_t at) { return sql_.scan_dimension(at, *ledger); });
       ledger->close();
     }
-    for (const Subscriber& subscriber : subscribers_)
-      await_last_word(kChangeDelayMax, [&] { return subscriber.outdated(stage_.model.now(), true); });
+    for (const Subscriber& subscriber : subscribers_) {
+      await_last_word(kChangeDelayMax, [&] {
+        return subscriber.outdated(stage_.model.now(), !subscriber.reads_records_in_pages());
+      });
+    }
     await_last_word(kChangeDelayMax, [&] { return outdated_copy(last_end_); });
+    const auto pages = std::ranges::distance(stage_.model.readings.within({})) /
+                       static_cast<int64_t>(stage_.scenario.view_tuning.page_rows);
+    for (const Subscriber& subscriber :
+         subscribers_ | std::views::filter(&Subscriber::reads_records_in_pages))
+      await_last_word(kChangeDelayMax + pages * kPageTime,
+                      [&] { return subscriber.outdated(stage_.model.now(), true); });
     read_somewhere(
         [&](size_t at) { return sql_.aggregate(at, std::max(all.begin, stage_.model.kept_from())); });
     read_somewhere([&](size_t at) { return column_adder_.read_back(at); });

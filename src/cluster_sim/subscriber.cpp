@@ -247,11 +247,15 @@ void Subscriber::pass_through(Timestamp through) {
   final_through_ = std::max(final_through_, through);
 }
 
+bool Subscriber::reads_records_in_pages() const {
+  return stage_.scenario.has_pages() && (view_.is_of_rows || view_.is_on_rows);
+}
+
 // Promise 3, for a subscriber that has been reading on a sound node ever since the watermark passed.
 void Subscriber::check_timeliness() const {
   if (!stage_.scenario.mild || !reading_on_ || !stage_.sound_since[*reading_on_]) return;
   // With a round trip for every few records, its past or a burst takes longer than that.
-  if (stage_.scenario.has_pages() && (view_.is_of_rows || view_.is_on_rows)) return;
+  if (reads_records_in_pages()) return;
   const Duration since = std::max(reading_since_, *stage_.sound_since[*reading_on_]);
   const Timestamp next_end = view_.end_after(std::max(final_through_, Scenario::kFirstEventTime));
   const auto passed = stage_.watermarks.lower_bound(next_end);

@@ -16,6 +16,8 @@ class Subscriber {
   // Empty if its windows have all that was known by `due`. Otherwise, which has not. Unless it must have the
   // last word, it is enough to have been told of a window's period.
   std::string outdated(Moment due, bool needs_last_word) const;
+  // Whether each few records of its windows take a round trip, so that rows may follow long after a notice.
+  bool reads_records_in_pages() const;
   // Throws if a window was wrong.
   void judge_all() const;
 

@@ -1,0 +1,8 @@
+# The simulation wanted thousands of pages within the 60 s of a notice
+
+- **Found by** the simulation, in seed 2429 on `441bd96e`. The check asked for more than is promised.
+- **How it showed.** "The last word never came", for a view of rows with pages of one row and 3,223 records.
+- **Cause.** A window of that view took 7 to 15 s to compare and send, at a round trip a row. A restatement of six windows first waited for one's 30 s, and its last came 72 s after the last record. The subscriber had been told `changed` in time, which is [the promise](../../docs/reference/promises.md). The last check wanted the rows too by then.
+- **Fix.** A subscriber of a view of rows in tiny pages must have the rows or the notice within 60 s, and the rows within 20 ms more for each page that the table's records fill. So that limit is longer than it was. All other subscribers must still have the rows within 60 s.
+- **Not built.** Fetching a window's next pages ahead would shorten this. With pages of the real size, a round trip is a small part of a page's time.
+- **Test.** That seed takes the same steps, and passes.
