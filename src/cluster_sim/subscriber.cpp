@@ -248,7 +248,9 @@ void Subscriber::pass_through(Timestamp through) {
 }
 
 bool Subscriber::reads_records_in_pages() const {
-  return stage_.scenario.has_pages() && (view_.is_of_rows || view_.is_on_rows);
+  const ViewSpec* view = &view_;
+  while (!view->is_of_rows && view->source) view = &stage_.scenario.views[*view->source];
+  return stage_.scenario.has_pages() && view->is_of_rows;
 }
 
 // Promise 3, for a subscriber that has been reading on a sound node ever since the watermark passed.
