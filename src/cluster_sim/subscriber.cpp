@@ -254,14 +254,18 @@ bool Subscriber::reads_records_in_pages() const {
 }
 
 // Promise 3, for a subscriber that has been reading on a sound node ever since the watermark passed.
-void Subscriber::check_timeliness() const {
+void Subscriber::check_timeliness() {
   if (!stage_.scenario.mild || !reading_on_ || !stage_.sound_since[*reading_on_]) return;
   // With a round trip for every few records, its past or a burst takes longer than that.
   if (reads_records_in_pages()) return;
-  const Duration since = std::max(reading_since_, *stage_.sound_since[*reading_on_]);
+  // A new view's past is its own work. That must go on, and its later finals are due once it has ended.
+  if (const auto end = std::exchange(awaited_of_past_, std::nullopt); end && *end <= final_through_)
+    past_came_at_ = stage_.world.elapsed();
+  const Duration since = std::max({reading_since_, *stage_.sound_since[*reading_on_], past_came_at_});
   const Timestamp next_end = view_.end_after(std::max(final_through_, Scenario::kFirstEventTime));
   const auto passed = stage_.watermarks.lower_bound(next_end);
   if (passed == stage_.watermarks.end() || since == Duration::max()) return;
+  if (!stage_.model.is_created(view_.name, Moment{passed->second})) awaited_of_past_ = next_end;
   require(stage_.world.elapsed() - std::max(passed->second, since) <= kFinalDelayMax,
           "the watermark passed {} at {} ms, and {} on n{} is still not final there", show(next_end),
           passed->second / 1ms, view_.name, *reading_on_);

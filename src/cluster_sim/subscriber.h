@@ -30,7 +30,7 @@ class Subscriber {
   void take_final(Timestamp end, WindowRows rows);
   void take_restated(Timestamp end, WindowRows rows);
   void pass_through(Timestamp through);
-  void check_timeliness() const;
+  void check_timeliness();
   void check_changes() const;
 
   Stage& stage_;
@@ -40,6 +40,9 @@ class Subscriber {
   const bool takes_cursors_of_progress_;  // As a browser does.
   Seat seat_;
   std::optional<size_t> reading_on_;
+  // The next window, if that had closed before the view was made, and when the last such one came.
+  std::optional<Timestamp> awaited_of_past_;
+  Duration past_came_at_{};
   Duration reading_since_{};
 
   std::string cursor_;
