@@ -110,3 +110,20 @@ def test_a_restore_asks_about_a_saved_window_that_an_erasure_cuts(cluster: Clust
         cluster.run("restore", tmp_path, f"--doubtful-rows={choice}")
         assert customers.counts("$t_each", "sum(n)") == counts
         customers.sql("DROP TABLE $t CASCADE")
+
+
+@pytest.mark.parametrize("key, line", [
+    ("7", '{"meter": "007", "unknown": 1}'),
+    ("a,b", '{"meter": "a b", "unknown": 1}'),
+    ("Jürgen", r'{"meter": "J\u00fcrgen", "owner": "x", "kw":')], ids=["padded", "punctuated", "escaped"])
+def test_a_row_whose_text_only_resembles_a_key_is_doubtful(shared_cluster: Cluster, key: str,
+                                                           line: str) -> None:
+    customers = Customers(shared_cluster[0])
+    customers.node.http(f"/v1/tables/{customers.table}/records?on_error=aside", line + "\n",
+                        {"Content-Type": "application/x-ndjson"})
+    erase = f"""CALL erase('$t', '{{"meter": "{key}"}}'"""
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        customers.sql(erase + ")")
+    assert customers.sql("SELECT aside_raw FROM $t_aside") == [(line,)]
+    customers.sql(erase + ", doubtful_rows => 'erase')")
+    assert customers.sql("SELECT aside_raw FROM $t_aside") == []

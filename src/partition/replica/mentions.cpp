@@ -192,18 +192,20 @@ std::optional<Mention> Mentions::key_in(std::string_view raw, std::string_view c
   if (format::names_a_part(cause) && keys_.rows > 0) return Mention();
   const bool is_cut = format::may_be_cut(raw);
   const std::optional<std::string> json = is_cut ? start_as_json(raw) : as_json(raw);
-  const std::string words = words_of(json ? *json : raw);
+  // The start of a broken object may spell a key with escapes.
+  const std::string words =
+      json ? words_of(*json) : words_of(raw) + words_of(start_as_json(raw).value_or(""));
   const std::string quoted = words_of(quoted_in(cause));
   const std::string bytes = bytes_of(raw, cause);
 
   std::optional<std::set<uint32_t>> mentioned;
-  std::vector<std::string> own_values;  // Of the columns that have one.
+  std::vector<std::string_view> own_values;  // Of the columns that have one.
   for (const KeyColumn& column : columns_) {
     std::set<uint32_t> keys;
     const bool is_in_doubt = json && names_twice(raw, column.name);
     const std::optional<std::string_view> own = json ? member_of(*json, column.name) : std::nullopt;
     if (own && !is_in_doubt) {
-      column.words.find(own_values.emplace_back(words_of(*own)), keys);
+      column.words.find(words_of(own_values.emplace_back(*own)), keys);
     } else if (is_cut) {
       keys.insert(order_.begin(), order_.end());
     } else {
@@ -218,10 +220,14 @@ std::optional<Mention> Mentions::key_in(std::string_view raw, std::string_view c
   }
   if (!mentioned) return std::nullopt;
   const auto is_given = [&](uint32_t key) {
-    const auto spells = [key](const KeyColumn& column, const std::string& value) {
-      return column.words.spells(value, key);
+    const auto spells = [&](uint32_t place, std::string_view value) {
+      const Column& keys = keys_.columns[place];
+      if (keys.type.id != TypeId::kText) return columns_[place].words.spells(words_of(value), key);
+      std::string text;  // "007" is another text than "7".
+      expr::json::append_text(text, value);
+      return text == keys.string(key);
     };
-    return std::ranges::equal(columns_, own_values, spells);
+    return std::ranges::equal(lsm::consecutive(columns_.size()), own_values, spells);
   };
   const auto given = std::ranges::find_if(*mentioned, is_given);
   return given != mentioned->end() ? Mention{*given, false} : Mention{*mentioned->begin()};
