@@ -11,6 +11,8 @@ The reader is a model that wrote none of these changes. It read the diffs, and r
 | `test_paused_nodes` | It repeats where it skipped itself | Stricter |
 | `LargeViews.RevisionsThatTogetherOutgrow...` | Its small view slides by 5 s, and not 10 | The old limit was no promise for a slide of 10 s. The limit is the same |
 | The simulation's stalled subscribers | A node of 8 MiB may disconnect one after 2 s | That is the manual's rule. It does not check that the share was really full |
+| The simulation's last word, in seeds with tiny pages | The notice is due in 60 s as before, and a view of rows gets 20 ms more for each page | **Weaker** for the rows, in a setting that only seeds have |
+| The simulation's deadline for a new view | It counts from the last window that had closed before the view was made | **Weaker** while a new view catches up, though each such window must still come in time |
 | `SetsOnDifferentShards.ShareTheScansOfTheirBacklogs` | The median of nine seeds, in place of one | **Weaker for one run.** The inefficiency is older than the change that showed it, and is [listed](bugs/widths-shards-out-of-step-scan-apart.md) |
 
 Not read by a second reader: the upgrade tests that now finalize before `restate` or `erase ... before`, and the new expected values of `time_bucket`'s months.

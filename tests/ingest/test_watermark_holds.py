@@ -18,6 +18,7 @@ import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
 from harness.erasure import previous_release
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, StrictMeters, at, ndjson, reading
 from harness.shims import form_with_shims, set_disk, set_shims
 
@@ -702,3 +703,14 @@ def test_overlapping_loads_of_one_path_have_a_feed_each(shared_cluster: Cluster,
         assert second.wait(60) == 0
     assert (meters.count(), meters.aside()) == (15, [])
     assert [state for _, state in feeds(meters)] == ["closed"] * 2
+
+
+@known_issue("edits-deliver: an UPDATE or DELETE counts as a delivery, even if it changes no row")
+def test_a_delete_of_no_row_does_not_keep_a_table_from_being_idle(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (idle_advance = '6 seconds')")
+    meters.save(feed="north", progress=at(10))
+    meters.await_watermark(at(10))
+    delete = f"DELETE FROM {meters.table} WHERE meter = -1"
+    with where_it_shows():
+        eventually(lambda: meters.node.sql(delete) or meters.watermark() != at(10), 10)
