@@ -14,6 +14,9 @@ Both tests that failed last showed real bugs: [a read that gave up](bugs/shortag
 
 The cluster tests come before the sanitizers and the simulation, since they fail most often, and each failure is printed at once.
 
+In the first such run, style and the collections took 40 s, the build 194 s with a partly warm cache, and 2,546 cluster tests 1,244 s. Two failed, both for changes of that hour and neither for its timing.
+The load was between 4 and 12, so the isolation costs time, and a warm run is well over 20 minutes. The later stages were not timed, since other work shared the machine and the run was stopped. Under such work, clang-tidy's idle priority starves it.
+
 ## Tests that could not fail
 
 Skips are failures under `--all`, and `.ci/run` stops if it cannot install a tool. One test skipped itself after a stall, and now repeats its set-up.
