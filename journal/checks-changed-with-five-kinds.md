@@ -15,6 +15,8 @@ The reader is a model that wrote none of these changes. It read the diffs, and r
 | The simulation's deadline for a new view | It counts from the last window that had closed before the view was made | **Weaker** while a new view catches up, though each such window must still come in time |
 | `SetsOnDifferentShards.ShareTheScansOfTheirBacklogs` | The median of nine seeds, in place of one | **Weaker for one run.** The inefficiency is older than the change that showed it, and is [listed](bugs/widths-shards-out-of-step-scan-apart.md) |
 
+The simulation's epilogue may now pause for over a minute, which limits nothing of the product. `plant_bugs.py` has not been run against the changed checks.
+
 Not read by a second reader: the upgrade tests that now finalize before `restate` or `erase ... before`, and the new expected values of `time_bucket`'s months.
 
 The script of followed-12 takes a provisional revision for the whole window, though that has only the changed rows. Two readers applied the revisions instead, and none of 1,608 lost a record. So it is no bug.
