@@ -359,8 +359,12 @@ class Backup {
       throw Error(sqlstate::kChangedMeanwhile, "the cluster's upgrade has been finalized");
     for (const auto& [name, table] : state.tables) {
       const partition::TablePtr now = catalog::find(present->tables, table->id);
-      if (now && count_dropped(now->schema) > count_dropped(table->schema))
-        throw Error(sqlstate::kChangedMeanwhile, "a column of table {} has been dropped", name);
+      if (!now) continue;
+      for (size_t i = 0; i < table->schema.size(); ++i) {
+        const Field& column = table->schema[i];
+        if (column.not_null && !millrace::is_dropped(column) && millrace::is_dropped(now->schema[i]))
+          throw Error(sqlstate::kChangedMeanwhile, "a NOT NULL column of table {} has been dropped", name);
+      }
     }
   }
 
