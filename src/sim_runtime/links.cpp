@@ -23,7 +23,7 @@ void Links::send(const Address& from, const Address& to, Bytes message, Lane lan
   if (lane == Lane::kUrgent) urgent.free_at = std::max(urgent.free_at, now) + time_on_link;
 
   Queue& queue = (*direction)[lane];
-  const Duration delay = queue.free_at - now + latency();
+  const Duration delay = queue.free_at - now + latency(from, to);
   direction->queued_bytes += message.size();
   queue.messages.push_back({now, now + delay, std::move(message)});
   if (queue.messages.size() == 1) deliver_after(direction, lane, delay);
@@ -110,8 +110,10 @@ void Links::report_break(const Address& to, const Address& peer) {
   world_.machine(to).process().receive_break(peer);
 }
 
-Duration Links::latency() {
-  return world_.random().between(world_.conditions.latency_min, world_.conditions.latency_max);
+Duration Links::latency(const Address& from, const Address& to) {
+  const auto target = world_.machines_.find(to);
+  return world_.random().between(world_.conditions.latency_min, world_.conditions.latency_max) +
+         world_.machine(from).distance + (target == world_.machines_.end() ? 0s : target->second->distance);
 }
 
 }  // namespace millrace::sim

@@ -59,7 +59,7 @@ class Links {
   void deliver_after(const std::shared_ptr<Direction>& direction, Lane lane, Duration delay);
   void deliver(const std::shared_ptr<Direction>& direction, Lane lane);
   void report_break(const Address& to, const Address& peer);
-  Duration latency();
+  Duration latency(const Address& from, const Address& to);
 
   World& world_;
   std::map<Ends, std::shared_ptr<Direction>> directions_;

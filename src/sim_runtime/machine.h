@@ -74,6 +74,8 @@ class Machine {
   Duration clock_offset{};  // Of its wall clock. Change it for a jump.
   Duration uptime_lost{};   // Raise it for a time in which the whole machine stood still.
   uint64_t generation = 0;  // Raise it if the hypervisor tells of a rollback.
+  Duration distance{};      // Added to each message that it sends or gets.
+  int64_t slowness = 1;     // Its jobs, but for the log's, wait and take so many times as long as others'.
   DiskFaults disk_faults;
 
   Volume& volume() { return disk_->volume; }

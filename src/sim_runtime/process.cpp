@@ -118,7 +118,7 @@ void Process::submit(Priority priority, Callback work, Callback done) {
     waiting_jobs_.emplace(priority, std::move(job));
     if (waiting_jobs_.size() == 1) start_waiting_job();
   } else {
-    start_job(std::move(job));
+    start_job(std::move(job), machine_.slowness);
   }
 }
 
@@ -126,13 +126,13 @@ void Process::start_waiting_job() {
   const Duration wait = std::max(processor_->workers_free_at() - world_.elapsed(), Duration());
   world_.schedule(this, wait, [this] {
     processor_->charge_workers(world_.elapsed(), processor_->costs().job);
-    start_job(std::move(waiting_jobs_.extract(waiting_jobs_.begin()).mapped()));
+    start_job(std::move(waiting_jobs_.extract(waiting_jobs_.begin()).mapped()), machine_.slowness);
     if (!waiting_jobs_.empty()) start_waiting_job();
   });
 }
 
-void Process::start_job(Job job) {
-  const Duration wait = world_.random().between(1us, world_.conditions.job_delay_max);
+void Process::start_job(Job job, int64_t slowness) {
+  const Duration wait = slowness * world_.random().between(1us, world_.conditions.job_delay_max);
   world_.schedule(this, wait, [this, wait, job = std::move(job)]() mutable {
     const uint64_t operations_before = machine_.disk_operations_;
     std::exchange(job.work, {})();

@@ -63,7 +63,7 @@ class Process final : public Runtime, private Network {
   void charge_message(size_t bytes);
 
   void start_waiting_job();
-  void start_job(Job job);
+  void start_job(Job job, int64_t slowness = 1);
   void finish_job(Duration delay, uint64_t operations, Callback done);
   void start_log_job();
 

@@ -32,6 +32,26 @@ TEST_F(CostsTest, ALoopTakesOneMessageAtATime) {
   EXPECT_THAT(noted_ms, testing::ElementsAre(0, 10, 20));
 }
 
+TEST_F(CostsTest, ADistantMachineDelaysItsOwnMessagesBothWays) {
+  Runtime& near = add_node("a");
+  Runtime& far = add_node("b");
+  add_node("c");
+  world.machine("b").distance = 150ms;
+  for (const Address peer : {"b", "c"}) near.network().send(peer, {});
+  far.network().send("c", {});
+  world.run_for(1s);
+  EXPECT_THAT(noted_ms, testing::ElementsAre(0, 150, 150));
+}
+
+TEST_F(CostsTest, ASlowMachineDelaysAllJobsButThoseOfTheLog) {
+  Runtime& node = add_node("a");
+  world.machine("a").slowness = 30'000;
+  for (const Priority priority : {Priority::kPane, Priority::kLog})
+    node.submit(priority, [this] { note(); }, [] {});
+  world.run_for(1s);
+  EXPECT_THAT(noted_ms, testing::ElementsAre(0, 30));
+}
+
 TEST_F(CostsTest, LinksOpenOneAtATimeAndOnlyOnce) {
   costs.opening = 100ms;
   Runtime& caller = add_node("a");
