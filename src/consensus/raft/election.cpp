@@ -89,6 +89,19 @@ Duration Raft::election_patience() {
   return patience + up_to(patience, world_.random());
 }
 
+// A distant successor may ask for votes only after the others have elected one of themselves, who then hands
+// over to it again. So each handover to it that has failed counts as an election that has.
+void Raft::await_successor(const Address& successor) {
+  if (std::exchange(successor_, successor) != successor) handovers_ = 0;
+  elections_failed_ = std::max(elections_failed_, handovers_++);
+  wait_until_ = world_.now() + election_patience();
+}
+
+void Raft::note_leader(const Address& leader) {
+  leader_ = leader;
+  if (leader == successor_) successor_.clear();
+}
+
 void Raft::stand(Candidacy candidacy) {
   stand_at_ = world_.now() + kTrialInterval + up_to(kTrialInterval, world_.random());
   if (!has_majority()) return;
@@ -215,7 +228,7 @@ void Raft::win() {
   stands_in_doubt_ = false;
   leadership_.emplace(world_, log_, first, lineage());
   first_led_ = log_.last();
-  leader_ = world_.self();
+  note_leader(world_.self());
   elected_at_ = majority_at_ = world_.now();
   withdraw();
   elections_failed_ = 0;

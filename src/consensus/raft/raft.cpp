@@ -128,7 +128,7 @@ void Raft::follow(const Address& leader, Stamp stamp) {
   invariant(!leadership_, "a term has one leader");
   if (awaits_rescue() && !rescue_members_.votes(world_.self())) yield_to_rescue();
   reply_due_ |= !leader_ || stamp.round != stamp_.round || stamp.attempt != stamp_.attempt;
-  if (!leader_) leader_ = leader;
+  if (!leader_) note_leader(leader);
   leader_heard_at_ = world_.now();
   stamp_ = stamp;
   withdraw();
@@ -241,7 +241,7 @@ void Raft::handle(const Address& from, Resign& resign) {
   if (resign.successor == world_.self() && may_stand()) {
     stand(Candidacy::kReal);
   } else if (!resign.successor.empty()) {
-    wait_until_ = world_.now() + election_patience();
+    await_successor(resign.successor);
   }
 }
 

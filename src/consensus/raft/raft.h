@@ -113,6 +113,8 @@ class Raft {
   void tally(const Address& voter, Lineage lineage, bool is_emptied);
   void win();
   Duration election_patience();
+  void await_successor(const Address& successor);
+  void note_leader(const Address& leader);
 
   // steering.cpp: what a leader decides for itself.
   void steer();
@@ -172,6 +174,8 @@ class Raft {
   Instant stand_at_;
   Instant wait_until_;  // An election is under way, and another would only disturb it.
   unsigned elections_failed_ = 0;
+  Address successor_;       // Of the latest handover, until it has led.
+  unsigned handovers_ = 0;  // To it.
 
   std::optional<Leadership> leadership_;
   Instant majority_at_;

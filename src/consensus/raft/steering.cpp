@@ -59,6 +59,7 @@ void Raft::resign(const Address& successor) {
     if (voter != world_.self()) world_.send(voter, Resign{successor});
   }
   lose_leader();
+  if (!successor.empty()) return await_successor(successor);
   wait_until_ = world_.now() + election_patience();
 }
 

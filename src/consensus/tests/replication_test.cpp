@@ -55,6 +55,21 @@ TEST(Replication, ALeaderWhoseDiskHangsHandsOver) {
   EXPECT_TRUE(cluster.world.run_until([&] { return cluster.leader() == 1; }, 3s));
 }
 
+// Its request for votes comes later than the others would wait for a successor that is near.
+TEST(Replication, AHandoverToADistantNodeIsNotRepeatedForEver) {
+  for (const Duration distance : {100ms, 150ms, 300ms}) {
+    Cluster cluster;
+    ASSERT_TRUE(cluster.write("a"));
+    cluster.machine(0).kill();
+    ASSERT_TRUE(cluster.write("b"));
+    cluster.machine(0).distance = distance;
+    cluster.start(0);
+    cluster.world.run_for(60s);
+    EXPECT_EQ(cluster.leader(), 0) << distance / 1ms;
+    EXPECT_LE(cluster.metrics()["raft_handovers_total"], 4) << distance / 1ms;
+  }
+}
+
 TEST(Replication, OneBadLinkOrAStallOfAllDeposesNobody) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write("a"));
