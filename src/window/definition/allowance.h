@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/exertion.h"
+#include "window/definition/tuning.h"
 
 namespace millrace::window {
 
@@ -36,8 +37,8 @@ class ResultCpuBudget {
   template <class Work>
   auto within_allowance(size_t groups, Work&& work) {
     const size_t allowance = allowance_for_groups(groups);
-    // So large a window is computed in the background anyway, and a second copy of its sums may not fit.
-    const size_t small = groups > kGroupsMax ? allowance : allowance / kSmallParts;
+    // So large a window has threads of its own anyway, and a second copy of its sums may not fit.
+    const size_t small = groups > kLargeCells ? allowance : allowance / kSmallParts;
     const Duration began = processor_time();
     const WorkLimit meter(INT64_MAX);
     auto result = within_units(micros_spent_ < kSpentMax.count() ? allowance : small, work);
@@ -48,7 +49,6 @@ class ResultCpuBudget {
 
  private:
   static constexpr size_t kSmallParts = 32;
-  static constexpr size_t kGroupsMax = 1'000'000;
   static constexpr Duration kSpentMax = 1s;
   static constexpr int kSecondsPerSecondEarned = 3;
 

@@ -5,7 +5,14 @@
 
 namespace millrace::window {
 
+// A pane set is large if one step of its work has more cells: a scan, an answer, or the groups on a merger.
+// Such a step takes about a second, so other sets must not wait for it.
+inline constexpr size_t kLargeCells = 1'000'000;
+
 struct Tuning {
+  bool is_large(size_t cells) const { return cells > large_cells; }
+
+  size_t large_cells = kLargeCells;
   // A table is busy if a slice has this many records. With fewer, a tail costs less than its round.
   uint64_t busy_slice_records = 100'000;
   // On a leader, after its last answer from them. A snapshot holds on to records that have been flushed.

@@ -18,8 +18,11 @@ struct PaneSnapshot : SealedStatus {
   // For a replica that has the panes with those ids. No copy has the tail. Not for the event loop.
   PaneCopy copy_without(std::span<const PaneId> had, bool with_open) const;
   bool are_open_panes_copied() const;  // To followers.
-  // A job on millions of groups takes so long that it must leave the urgent workers to other sets.
-  Priority priority(Priority usual) const { return panes->keys.rows > 1'000'000 ? Priority::kScan : usual; }
+  // A large set's jobs take so long that they must leave the urgent workers to other sets. Those for its
+  // finals still go before history, on the threads of overdue merges.
+  Priority priority(Priority usual) const {
+    return !is_large ? usual : usual == Priority::kPane ? Priority::kOverdueMerge : Priority::kScan;
+  }
 
   SharedPanes panes;
   // Its panes here are whole, but for `changes`. Later ones are open, and are as `open` says.
@@ -30,6 +33,7 @@ struct PaneSnapshot : SealedStatus {
   RoundId refreshed_by{};                       // As in Edit.
   Timestamp thinned_before = kBeginningOfTime;  // As in SealedState.
   bool is_newly_thinned = false;
+  bool is_large = false;          // By its groups. Its merger says so.
   bool can_change_shard = false;  // Whether a record can.
   bool joins_in_shards = false;   // Whether the set joins a dimension, and has other shards.
   bool is_by_value = false;       // As in Spread.

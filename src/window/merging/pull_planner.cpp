@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "window/definition/marks.h"
+#include "window/source/recent_scans.h"
 
 namespace millrace::window {
 namespace {
@@ -26,6 +27,8 @@ constexpr Duration kHurriedStep = 5s;
 constexpr Duration kHurriedRestMin = 500ms;
 // A final waits this long for a refresh that is under way, and then takes the update over from it.
 constexpr Duration kRefreshHeadStart = 200ms;
+// A set that owes more than this does not share a round with those that owe less.
+constexpr Duration kShortReread = 1min;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSuspension = 1min;
 // A leader may hear of a pause before this merger does, and of its end later.
@@ -55,11 +58,15 @@ TimeRanges first_of(const PaneSet& set, const TimeRanges& stale, const Stretches
   return some;
 }
 
+Duration length_of(const TimeRanges& times) {
+  Duration length{};
+  for (const TimeRange range : times.list) length += range.end - range.begin;
+  return length;
+}
+
 // As long as all the time that a seal round reads.
 TimeRange time_read(const Pull::Set& asked) {
-  TimeRange time = asked.range;
-  for (const TimeRange range : asked.held.stale.list) time.end += range.end - range.begin;
-  return time;
+  return {asked.range.begin, asked.range.end + length_of(asked.held.stale)};
 }
 
 // For panes that are yet to be read.
@@ -77,10 +84,10 @@ Instant Cadence::after(Instant start, Duration wait, Duration step) const {
   return soonest + (floor_to(time + step - 1us, step) - time);
 }
 
-bool is_large(std::span<const PackedPane> panes) {
+size_t cells_in(std::span<const PackedPane> panes) {
   size_t cells = 0;
   for (const PackedPane& pane : panes) cells += pane.cell_count;
-  return cells > 1 << 20;
+  return cells;
 }
 
 bool is_in_step(const ChangesHeld& changes, const partition::ClockState& marks) {
@@ -151,6 +158,7 @@ Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
     note_records(progress, sealed.panes, 0, range);
   const bool has_panes = !is_empty(sealed.state.range);
   Edit edit = start(progress, std::move(sealed), marks.seal());
+  progress.has_been_live = has_panes;
   progress.is_taken_over = has_panes && progress.phase == Phase::kCatchingUp;
   return edit;
 }
@@ -210,6 +218,12 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
                          {});
 }
 
+void PullPlanner::follow_slowness(Progress& progress, Instant now) {
+  const auto is_taken = [](const LaneState& lane) { return lane.rounds > 0; };
+  if (progress.is_slow && now >= progress.rejoins_at)
+    progress.is_slow = std::ranges::any_of(std::views::values(progress.own_lanes), is_taken);
+}
+
 void PullPlanner::follow_pause(Progress& progress, Instant now) {
   if (now >= progress.paused_until) {
     if (progress.phase == Phase::kPaused) progress.phase = Phase::kCatchingUp;
@@ -225,6 +239,7 @@ Edit PullPlanner::suspend(Progress& progress, Instant now) {
   const ChangesHeld& had = progress.changes;
   Edit edit = start(progress, {{.changes = {had.last_loss, had.restated, had.last}}}, kBeginningOfTime);
   progress.phase = Phase::kSuspended;
+  progress.has_been_live = false;
   progress.suspended_until = now + kSuspension;
   return edit;
 }
@@ -279,6 +294,8 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
   }
   for (auto& [id, progress] : sets_) {
     if (progress.phase == Phase::kRestoring) continue;
+    progress.has_been_live |= progress.phase == Phase::kLive && progress.sealed_through != kBeginningOfTime;
+    follow_slowness(progress, moment.now);
     follow_pause(progress, moment.now);
     if (progress.phase != Phase::kPaused && !progress.is_sealing())
       keep_up_with_clock(progress, moment, effects);
@@ -299,7 +316,7 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
 
 void PullPlanner::start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects) {
   const auto is_free = [&](Lane lane) {
-    const LaneState& state = (sets[0]->is_slow ? sets[0]->own_lanes : lanes_[sets[0]->set->joined])[lane];
+    const LaneState& state = lanes_of(*sets[0])[lane];
     if (state.rounds >= (sets[0]->is_slow ? 1 : rounds_max(lane, state, moment))) return false;
     if (state.resting_until <= moment.now) return true;
     effects.wake_at = std::min(effects.wake_at, state.resting_until);
@@ -309,7 +326,8 @@ void PullPlanner::start_rounds(std::span<Progress* const> sets, const Moment& mo
   for (const Lane lane : {Lane::kSlices, Lane::kLargeSlices}) {
     while (is_free(lane) && start_slice(lane, sets, moment, effects)) continue;
   }
-  for (const Lane lane : {Lane::kFinals, Lane::kLargeFinals, Lane::kBacklog}) {
+  for (const Lane lane : {Lane::kFinals, Lane::kLargeFinals, Lane::kRereads, Lane::kLongRereads,
+                          Lane::kResumed, Lane::kBacklog}) {
     if (is_free(lane)) start_seal(lane, sets, moment, effects);
   }
   if (is_free(Lane::kStragglers)) start_stragglers(sets, moment, effects);
@@ -328,6 +346,10 @@ void PullPlanner::keep_up_with_clock(Progress& progress, const Moment& moment, E
     }
     progress.phase = Phase::kLive;
   }
+  // No final waits for a slice that is read as history.
+  if (progress.is_reading() && progress.reading[0].is_history &&
+      progress.sealable_under(marks.seal()) > progress.open.end())
+    progress.reading.clear();
   // Any round drops the panes that count expired records, but a quiet table would have none.
   if (progress.held_from < std::min(progress.set->whole_from(marks.cutoff), progress.sealed_through))
     progress.confirmations.is_wanted = true;
@@ -371,25 +393,33 @@ Pull PullPlanner::pull_for(Priority priority, const Moment& moment) const {
 
 void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment,
                              Effects& effects) {
-  Pull pull = pull_for(lane == Lane::kBacklog ? Priority::kScan : Priority::kPane, moment);
+  const bool is_long = lane == Lane::kLongRereads || lane == Lane::kResumed;
+  Pull pull = pull_for(lane == Lane::kBacklog ? Priority::kScan
+                       : is_long              ? Priority::kRevision
+                                              : Priority::kPane,
+                       moment);
+  pull.terms.is_overdue = is_long || lane == Lane::kRereads;
   for (Progress* const one : sets) {
     Progress& progress = *one;
     const bool is_at_work =
         progress.phase != Phase::kRestoring && progress.sealed_through != kBeginningOfTime;
-    if (is_at_work && !progress.is_sealing() && seal_lane(progress, moment) == lane &&
-        is_in_step(progress.changes, moment.clock.marks))
+    if (is_at_work && !progress.is_sealing() && progress.merging[Round::Kind::kSeal] == 0 &&
+        seal_lane(progress, moment) == lane && is_in_step(progress.changes, moment.clock.marks))
       add_to_seal(progress, moment, pull, effects);
   }
   start_round(Round::Kind::kSeal, lane, std::move(pull), moment, effects);
 }
 
 PullPlanner::Lane PullPlanner::seal_lane(const Progress& progress, const Moment& moment) const {
-  if (progress.phase != Phase::kLive || !progress.owed.empty()) return Lane::kBacklog;
+  if (progress.phase != Phase::kLive) return progress.has_been_live ? Lane::kResumed : Lane::kBacklog;
+  if (!progress.owed.empty())
+    return progress.is_large() || length_of(progress.owed) > kShortReread ? Lane::kLongRereads
+                                                                          : Lane::kRereads;
   const Timestamp seal = moment.clock.marks.seal();
   // The sets that have their slices need only deltas.
   const bool reads_much = is_busy_ && read_mark(moment) > seal && !reads_in_steps(progress, moment) &&
                           !progress.is_reading() && progress.open.end() < progress.sealable_under(seal);
-  return progress.is_large || reads_much ? Lane::kLargeFinals : Lane::kFinals;
+  return progress.is_large() || reads_much ? Lane::kLargeFinals : Lane::kFinals;
 }
 
 // Unless it has nothing to ask for.
@@ -481,11 +511,26 @@ PullPlanner::LaneState& PullPlanner::lane_of(const Round& round) {
   return (round.pull.terms.is_apart ? sets_.at(set.id).own_lanes : lanes_[set.joined])[round.lane];
 }
 
+// Without a dimension, the leaders answer for no partition. That says nothing of those.
+void PullPlanner::note_missing(const PaneSet& set, const Pulled& pulled) {
+  if (pulled.lacked_dimension) {
+    lacked_dimensions_[set.joined] = *pulled.lacked_dimension;
+  } else {
+    lacked_dimensions_.erase(set.joined);
+    missing_ = pulled.missing;
+  }
+}
+
+std::optional<partition::TableId> PullPlanner::lacked_dimension(const PaneSet& set) const {
+  const auto lacked = lacked_dimensions_.find(set.joined);
+  return lacked == lacked_dimensions_.end() ? std::nullopt : std::optional(lacked->second);
+}
+
 std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled, const Moment& moment) {
   const bool is_refresh = round.kind == Round::Kind::kRefresh;
   const bool has_failed = !pulled || !pulled->is_consistent || (!is_refresh && !pulled->missing.empty());
   if (has_failed) lane_of(round).resting_until = moment.now + kRetryDelay;
-  if (pulled && is_refresh) missing_ = pulled->missing;
+  if (pulled && is_refresh) note_missing(*round.pull.sets[0].set, *pulled);
   if (!has_failed && round.kind == Round::Kind::kSlice) {
     std::optional<size_t>& bytes = lane_of(round).slice_bytes;
     bytes = std::max(bytes_of(pulled->sets), bytes.value_or(0) / 4 * 3);
@@ -509,10 +554,11 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
       progress.paused_until = std::max(progress.paused_until, moment.now + kPauseAfterRefusal);
     } else if (found->is_slow) {
       progress.is_slow = true;
+      progress.rejoins_at = moment.now + RecentScans::kSlowFor;
     } else if (is_refresh) {
       edit = absorb_refresh(progress, round, asked, *found, *pulled, moment);
       // If that has not given a reader its panes, it had better compute its windows from the records.
-      if (moment.now - round.started >= kLongRefresh || !missing_.empty())
+      if (moment.now - round.started >= kLongRefresh || is_cut_off(*progress.set))
         progress.refreshes.absorb(round.id);
     } else if (progress.straggling.end(round.id)) {
       edit = absorb_stragglers(progress, round, asked.open->held_time(), *found, *pulled, moment);
@@ -554,7 +600,8 @@ std::optional<Edit> PullPlanner::absorb_seal(Progress& progress, const Round& ro
   } else if (progress.phase == Phase::kCatchingUp) {
     progress.phase = Phase::kLive;
   }
-  progress.is_large |= !rereads && range.end - range.begin <= kLivePaneMax && is_large(found.panes);
+  progress.has_large_answers |=
+      !rereads && range.end - range.begin <= kLivePaneMax && tuning_.is_large(cells_in(found.panes));
   return absorb_update(progress, round, asked, found, pulled, moment);
 }
 
@@ -647,7 +694,8 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
   edit.status = status_of(progress);
 }
 
-void PullPlanner::end(const Round& round, const Moment& moment) {
+void PullPlanner::end(const Round& round, const Moment& moment, std::span<const Edit> unapplied) {
+  for (const Edit& edit : unapplied) ++sets_.at(edit.set).merging[round.kind];
   LaneState& lane = lane_of(round);
   invariant(lane.rounds > 0, "a round ends once");
   --lane.rounds;

@@ -4,7 +4,7 @@
 // Each pane set is in one phase:
 //
 //   kRestoring   Its sealed set is being fetched. It then goes live, or catches up if that is far behind.
-//   kCatchingUp  It seals a backlog, at a low priority.
+//   kCatchingUp  It seals a backlog. That counts as history only if the set has never been live.
 //   kLive        It follows the watermark.
 //   kSuspended   It has outgrown its memory, and will start from nothing in a minute.
 //   kPaused      It is suspended for lack of processors. It keeps its panes, and will catch up from there.
@@ -25,9 +25,12 @@
 // Open panes are dropped instead.
 //
 // One round asks for many sets, in one message to each leader. Rounds run in lanes, one at a time in each, so
-// that finals never wait for revisions, small sets for large ones, or live sets for those that are catching
-// up. A set whose expressions are slow has lanes of its own. So have those that join the same dimensions,
-// since a dimension may be out of reach.
+// that finals never wait for revisions, small sets for large ones, live sets for those that read again or
+// catch up, or any of those for new sets. A set whose expressions are slow has lanes of its own. So have
+// those that join the same dimensions, since a dimension may be out of reach.
+//
+// A lane of live sets is free once its answer is absorbed. A set that has yet to merge its part sits out the
+// next rounds, so its queue of edits is short and holds up nobody else.
 //
 // So have the sets that join the previous record. They take no slices, so their seals read their own time.
 // They have a tail only for a reader, whole and at the cut of their sealed panes.
@@ -86,7 +89,7 @@ struct Edit {
 
   bool is_of_sealed_panes() const { return kind != Kind::kSlice && kind != Kind::kOpen; }
   // Takes over the next edit if both are small slices. So a merger that is behind catches up in few steps.
-  bool join(Edit& next);
+  bool join(Edit& next, const Tuning& tuning);
 
   PaneSetId set;
   Kind kind;
@@ -123,7 +126,10 @@ class PullPlanner {
     kStragglers,
     kRevisions,
     kLargeRevisions,
-    kBacklog
+    kRereads,      // Of live sets that owe a little.
+    kLongRereads,  // Of those that owe more, or are large.
+    kResumed,      // Of sets that have been live, and are catching up.
+    kBacklog       // Of new sets, and of slices far ahead of the seal.
   };
 
   struct Moment {
@@ -136,6 +142,10 @@ class PullPlanner {
 
   struct Round {
     enum class Kind : uint8_t { kSlice, kSeal, kStragglers, kRefresh };
+
+    // Whether its lane stays taken until its edits have been applied. The sets of a long reading must ask
+    // together for its next step, or each would have that scanned by itself.
+    bool keeps_lane() const { return kind == Kind::kRefresh || lane > Lane::kRereads; }
 
     RoundId id;
     Kind kind;
@@ -176,6 +186,7 @@ class PullPlanner {
   void allow_thinning(PaneSetId id) { sets_.at(id).may_be_thinned = true; }
   // Where its sealed panes begin after an edit. It asks for no changes before that.
   void set_held_from(PaneSetId id, Timestamp time) { sets_.at(id).held_from = time; }
+  void set_is_large(PaneSetId id, bool by_groups) { sets_.at(id).has_many_groups = by_groups; }
   // Has every live set refreshed out of turn.
   void refresh_now();
   void purge_through(uint32_t restated) { to_purge_ = std::max(to_purge_, restated); }
@@ -193,8 +204,9 @@ class PullPlanner {
   bool is_early(const Round& round) const;
   // There is no edit for a set whose answer has been overtaken.
   std::vector<Edit> absorb(const Round& round, Result<Pulled> pulled, const Moment& moment);
-  // Frees the round's lane, once its edits have been applied or it has failed.
-  void end(const Round& round, const Moment& moment);
+  // Frees the round's lane. The set of each edit that is yet to be applied then waits for note_merged().
+  void end(const Round& round, const Moment& moment, std::span<const Edit> unapplied = {});
+  void note_merged(PaneSetId id, Round::Kind kind) { --sets_.at(id).merging.at(kind); }
   // Whether absorb() would take in the deltas that this round has for the set.
   bool is_updated_by(PaneSetId id, RoundId round) const {
     return sets_.at(id).updating.round == round || sets_.at(id).straggling.round == round;
@@ -227,6 +239,10 @@ class PullPlanner {
   bool is_crowded(PaneSetId id, Instant now) const { return now < sets_.at(id).tails_from; }
   // The partitions that the last refresh could not reach.
   const std::vector<partition::PartitionId>& missing() const { return missing_; }
+  // A small dimension that the last refresh of this set, or of one with the same joins, had to do without.
+  std::optional<partition::TableId> lacked_dimension(const PaneSet& set) const;
+  // Whether that refresh lacked either.
+  bool is_cut_off(const PaneSet& set) const { return !missing_.empty() || lacked_dimension(set); }
 
  private:
   // A refresh that takes longer is not repeated at once.
@@ -278,6 +294,7 @@ class PullPlanner {
     RoundId round;
     Instant since;
     Timestamp end;
+    bool is_history;
   };
 
   struct Progress {
@@ -287,6 +304,7 @@ class PullPlanner {
     bool is_seal_due(Timestamp watermark) const { return sealable_under(watermark) > sealed_through; }
     bool is_refreshing_for_reader() const { return refreshing && refreshes.begun == refreshing.round; }
     bool is_reading() const { return !reading.empty(); }
+    bool is_large() const { return has_large_answers || has_many_groups; }
     Timestamp asked_through() const { return is_reading() ? reading.back().end : open.end(); }
     // Where the open panes begin that no update is under way for.
     Timestamp undisturbed_from() const { return updating ? updating_through : sealed_through; }
@@ -304,10 +322,15 @@ class PullPlanner {
     Instant suspended_until;
     Instant paused_until;
     bool is_unprivileged = false;  // As in PanesWanted.
-    bool is_large = false;
-    bool is_busy = false;  // The last time that it read had many records.
+    bool has_large_answers = false;
+    bool has_many_groups = false;
+    bool has_been_live = false;             // Its finals are then awaited, however far behind it is.
+    std::map<Round::Kind, size_t> merging;  // The edits of ended rounds that have yet to be applied.
+    bool is_busy = false;                   // The last time that it read had many records.
     bool is_slow = false;
     Lanes own_lanes;  // If it is.
+    Instant
+        rejoins_at;  // It then asks with the others again. A leader that still finds it slow refuses that.
     Demand demand;
 
     Timestamp sealed_through = kBeginningOfTime;
@@ -376,6 +399,8 @@ class PullPlanner {
   static SealedStatus status_of(const Progress& progress);
   Edit start(Progress& progress, PaneCopy sealed, Timestamp watermark);
   void keep_up_with_clock(Progress& progress, const Moment& moment, Effects& effects);
+  static void follow_slowness(Progress& progress, Instant now);
+  void note_missing(const PaneSet& set, const Pulled& pulled);
   static void follow_pause(Progress& progress, Instant now);
   Edit suspend(Progress& progress, Instant now);
   static Edit crowd(Progress& progress, Instant now);
@@ -384,6 +409,9 @@ class PullPlanner {
   Pull pull_for(Priority priority, const Moment& moment) const;
   void start_round(Round::Kind kind, Lane lane, Pull pull, const Moment& moment, Effects& effects);
   LaneState& lane_of(const Round& round);
+  Lanes& lanes_of(Progress& progress) {
+    return progress.is_slow ? progress.own_lanes : lanes_[progress.set->joined];
+  }
 
   void start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   Lane seal_lane(const Progress& progress, const Moment& moment) const;
@@ -428,7 +456,7 @@ class PullPlanner {
   Timestamp read_mark(const Moment& moment) const {
     return std::max(follows_slowest_ ? moment.read_marks.slowest : moment.read_marks.usual, raised_mark_);
   }
-  bool is_missing_some() const { return !missing_.empty() || unavailable_since_; }
+  bool is_missing_some(const PaneSet& set) const { return is_cut_off(set) || unavailable_since_; }
   RoundId next_round() const { return RoundId{std::to_underlying(last_round_) + 1}; }
 
   partition::TableId table_;
@@ -452,11 +480,11 @@ class PullPlanner {
   uint32_t last_erasure_ = 0;  // That revisions are to have. See follow_erasures().
   Instant erasure_awaited_until_;
   std::vector<partition::PartitionId> missing_;
+  std::map<std::set<partition::TableId>, partition::TableId> lacked_dimensions_;  // By PaneSet::joined.
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.
 };
 
-// A set with more cells than this in one answer would hold up the others.
-bool is_large(std::span<const PackedPane> panes);
+size_t cells_in(std::span<const PackedPane> panes);
 // Whether panes with these changes can give finals. Nobody knows what a loss takes until it is done, and
 // their windows would lack their label if only a peer knew what a restatement changed.
 bool is_in_step(const ChangesHeld& changes, const partition::ClockState& marks);

@@ -59,8 +59,9 @@ void leave_out(TimeRange time, PanesFound& found) {
 
 }  // namespace
 
-bool Edit::join(Edit& next) {
-  if (kind != Kind::kSlice || next.kind != Kind::kSlice || is_large(added) || is_large(next.added))
+bool Edit::join(Edit& next, const Tuning& tuning) {
+  if (kind != Kind::kSlice || next.kind != Kind::kSlice ||
+      tuning.is_large(std::max(cells_in(added), cells_in(next.added))))
     return false;
   std::ranges::move(next.added, std::back_inserter(added));
   dropped = hull(dropped, next.dropped);
@@ -138,16 +139,18 @@ bool PullPlanner::start_slice(Lane lane, std::span<Progress* const> sets, const 
     const TimeRange slice = next_slice(*progress, moment, effects);
     if (is_empty(slice)) continue;
     const Lane own = slice.end - slice.begin > kLiveSliceMax ? Lane::kBacklog
-                     : progress->is_large                    ? Lane::kLargeSlices
+                     : progress->has_large_answers           ? Lane::kLargeSlices
                                                              : Lane::kSlices;
-    if (own == lane)
+    const size_t merging = progress->merging[Round::Kind::kSlice];
+    const LaneState& state = lanes_of(*progress)[lane];
+    if (own == lane && (merging == 0 || merging + progress->reading.size() < rounds_max(lane, state, moment)))
       rounds[reads_in_steps(*progress, moment) ? slice.end : kEndOfTime].emplace_back(progress, slice);
   }
   if (rounds.empty()) return false;
 
   Pull pull = pull_for(lane == Lane::kBacklog ? Priority::kScan : Priority::kPane, moment);
   for (const auto& [progress, slice] : rounds.begin()->second) {
-    progress->reading.push_back({next_round(), moment.now, slice.end});
+    progress->reading.push_back({next_round(), moment.now, slice.end, lane == Lane::kBacklog});
     pull.sets.emplace_back(progress->empty_request()).open->slice = slice;
     pull.terms.level.read_through = std::max(pull.terms.level.read_through, slice.end);
   }
@@ -195,7 +198,7 @@ std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& r
     return std::nullopt;
   }
   if (slice.end < read_mark(moment)) progress.stretches.note_reply(slice, found, pulled.partitions);
-  progress.is_large |= is_short && is_large(found.panes);
+  progress.has_large_answers |= is_short && tuning_.is_large(cells_in(found.panes));
   progress.slice_at = moment.now;
   progress.reading.erase(progress.reading.begin());
   Edit edit = progress.edit(Edit::Kind::kSlice);
@@ -217,7 +220,7 @@ void PullPlanner::start_stragglers(std::span<Progress* const> sets, const Moment
     // A set that has just started waits for the next, which the other shards will ask for too.
     const Timestamp last = std::exchange(progress.stragglers_mark, mark);
     if (last == mark || last == kBeginningOfTime || !is_busy_ || progress.phase != Phase::kLive ||
-        !is_in_step(progress.changes, marks))
+        !is_in_step(progress.changes, marks) || progress.merging[Round::Kind::kStragglers] > 0)
       continue;
     // While records are being corrected, each revision updates all the panes anyway.
     if (progress.demand.revise_at != Instant::max() && !progress.open.has_one_version()) continue;
@@ -314,7 +317,7 @@ PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const 
 PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane lane,
                                                const Moment& moment) const {
   const partition::ClockState& marks = moment.clock.marks;
-  if (progress.phase != Phase::kLive || progress.is_large != (lane == Lane::kLargeRevisions) ||
+  if (progress.phase != Phase::kLive || progress.is_large() != (lane == Lane::kLargeRevisions) ||
       progress.refreshing || progress.changes.last_loss != last_loss(marks.restatements_done(), marks))
     return {};
   const Instant probe_at =
@@ -324,7 +327,8 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
 
   // A partition that is lost or back changes the status of every window, which should not wait its turn.
   // Other rounds cannot end without it, so this waits for none.
-  if (!missing_.empty() || (unavailable_since_ && moment.now >= *unavailable_since_ + kElectionTime)) {
+  if (is_cut_off(*progress.set) ||
+      (unavailable_since_ && moment.now >= *unavailable_since_ + kElectionTime)) {
     const bool revises = can_have_tail && progress.demand.revise_at != Instant::max();
     if (can_have_tail && progress.refreshes.is_wanted) return {moment.now, revises, true};
     if (!is_busy_) return {probe_at, revises, revises};
@@ -364,7 +368,7 @@ PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane la
 // for all the sets, which the shards share only if they ask together.
 bool PullPlanner::needs_update(const Progress& progress, Refresh next, const Moment& moment) const {
   if (!is_busy_ || (next.has_tail && progress.refreshes.is_wanted)) return true;
-  if (!missing_.empty()) return false;
+  if (is_cut_off(*progress.set)) return false;
   const uint32_t erasure = last_erasure_;
   if (!next.revises || next.has_tail || progress.last_erasure != erasure || progress.asked_erasure != erasure)
     return true;
@@ -391,9 +395,9 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
                                 Effects& effects) {
   Pull pull = pull_for(Priority::kRevision, moment);
   // A leader that loses its majority soon steps down, so only then need all show that they have one.
-  pull.terms.level.confirmed = is_missing_some();
+  pull.terms.level.confirmed = is_missing_some(*sets[0]->set);
   Instant due_at = Instant::min();
-  bool is_local = !is_missing_some();
+  bool is_local = !pull.terms.level.confirmed;
   const Progress* prober = nullptr;
   for (Progress* const one : sets) {
     Progress& progress = *one;
@@ -492,12 +496,13 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
     const bool is_whole = wanted->after.empty();
     if (const Duration taken = moment.now - round.started; taken >= kSlowTail) {
       const Instant rested = moment.now + kRestPerSlowTail * std::min(taken, kLivePaneMax);
-      if (!is_missing_some()) slow_tails_until_ = moment.now + kSlowTailsFor;
+      const bool is_whole_table = !is_missing_some(*progress.set);
+      if (is_whole_table) slow_tails_until_ = moment.now + kSlowTailsFor;
       // A busy table goes on with its slices, unless those wait for a partition. A quiet one's round has then
       // only been searching for that.
-      if (is_busy_ ? is_missing_some() : !is_missing_some()) progress.revises_from = rested;
+      if (is_busy_ != is_whole_table) progress.revises_from = rested;
     }
-    progress.is_large |= !is_whole && is_large(found.open.tail);
+    progress.has_large_answers |= !is_whole && tuning_.is_large(cells_in(found.open.tail));
     if (is_whole) note_whole_tail(progress, round, records_in(found.open.tail), moment);
     std::ranges::copy_if(found.open.tail, std::back_inserter(edit.added),
                          [&](const PackedPane& pane) { return pane.range.begin >= progress.open.end(); });

@@ -27,6 +27,9 @@ constexpr size_t kPolledSetsMax = 100;
 // subscribers then get one at least every 30 s.
 constexpr Duration kOverloadedPeriod = 15s;
 constexpr Duration kConfirmationPause = 500ms;
+// A set that has merged its part of a seal waits this long for the others, so that they mostly share the
+// next.
+constexpr Duration kMergingPatience = 1s;
 
 // About what it takes to assemble a window of these views.
 size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
@@ -381,29 +384,52 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
   if (pulled && pulled->missing.empty() && pulled->is_consistent) co_await settle_removals(round, pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
-  const bool is_idle =
-      !round.is_local && table_sets_ <= kPolledSetsMax &&
-      std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty() && edit.deltas.empty(); });
   std::optional<Timestamp> through;
-  std::vector<Task<>> tasks;
-  for (Edit& edit : edits) {
+  for (const Edit& edit : edits) {
     if (edit.kind == Edit::Kind::kSeal) through = std::max(through, {edit.sealed.end});
     if (edit.kind == Edit::Kind::kSlice) through = round.pull.terms.level.read_through;
     if (round.pull.terms.is_for_stragglers) through = round.pull.terms.level.sealed_through;
-    SharedSet set = sets_.at(edit.set);
-    tasks.push_back(edit.revision ? refresh(std::move(set), std::move(edit), round, is_idle)
-                                  : apply(std::move(set), std::move(edit)));
   }
-  wake();  // A round of another lane may have been waiting for this answer.
-  co_await when_all(context_.runtime, std::move(tasks));
+  co_await merge(round, std::move(edits));
   if (through) {
     log_milestone(round.kind == PullPlanner::Round::Kind::kSlice ? "base_merged"
                   : round.pull.terms.is_for_stragglers           ? "stragglers_merged"
                                                                  : "merged",
                   *through, context_.runtime.now() - pulled_at);
   }
-  merger_.end(round, moment());
-  wake();
+}
+
+// Applies the round's edits, and ends it.
+Task<> ShardLeader::merge(const PullPlanner::Round& round, std::vector<Edit> edits) {
+  const bool is_idle =
+      !round.is_local && table_sets_ <= kPolledSetsMax &&
+      std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty() && edit.deltas.empty(); });
+  if (!round.keeps_lane()) merger_.end(round, moment(), edits);
+  std::vector<SharedSet> merged;
+  const auto let_go = [&] {
+    for (const SharedSet& set : std::exchange(merged, {})) {
+      if (is_current(*set)) merger_.note_merged(set->set->id, round.kind);
+    }
+    wake();
+  };
+  // Sets that ask for a slice apart have it scanned twice, and slices come well ahead of their seal.
+  const Duration patience = round.kind == PullPlanner::Round::Kind::kSlice ? kReadStep : kMergingPatience;
+  Timer timer;
+  const auto merge_one = [&](SharedSet set, Edit edit) -> Task<> {
+    co_await (edit.revision ? refresh(set, std::move(edit), round, is_idle) : apply(set, std::move(edit)));
+    if (round.keeps_lane()) co_return;
+    if (merged.empty()) timer = context_.runtime.after(patience, let_go);
+    merged.push_back(std::move(set));
+  };
+  std::vector<Task<>> tasks;
+  for (Edit& edit : edits) {
+    SharedSet set = sets_.at(edit.set);
+    tasks.push_back(merge_one(std::move(set), std::move(edit)));
+  }
+  wake();  // A round of another lane may have been waiting for this answer.
+  co_await when_all(context_.runtime, std::move(tasks));
+  if (round.keeps_lane()) merger_.end(round, moment());
+  let_go();
 }
 
 Task<> ShardLeader::settle_removals(const PullPlanner::Round& round, Result<Pulled>& pulled) {
@@ -441,7 +467,7 @@ Task<> ShardLeader::apply(SharedSet set, Edit edit) {
     set->cost->begin_job(context_.runtime.now());
     working = on_release([&runtime = context_.runtime, cost = set->cost] { cost->end_job(runtime.now()); });
   }
-  const bool is_joined = set->last_edit && set->last_edit->join(edit);
+  const bool is_joined = set->last_edit && set->last_edit->join(edit, context_.tuning);
   const auto own = is_joined ? nullptr : set->last_edit = std::make_shared<Edit>(std::move(edit));
   const Turns::Turn turn = co_await set->edits.take();
   if (is_joined) co_return;
@@ -453,6 +479,8 @@ Task<> ShardLeader::apply(SharedSet set, Edit edit) {
 
 Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   const Edit::Kind kind = edit.kind;
+  set.has_failed &= kind != Edit::Kind::kStart;
+  if (set.has_failed) co_return;
   const bool is_of_sealed_panes = edit.is_of_sealed_panes();
   // Followers would not ask for a copy that reaches no further.
   const bool is_worth_copying = kind != Edit::Kind::kUpdate || edit.purges || !edit.read_again.empty() ||
@@ -486,6 +514,8 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
               }));
     if (is_of_sealed_panes) set.restater.note_edit(applied, sealed_through);
     set.holding = std::move(applied.holding);
+    set.holding.is_large = context_.tuning.is_large(set.holding.panes->keys.rows);
+    if (is_current(set)) merger_.set_is_large(set.set->id, set.holding.is_large);
     progressed_.notify();
     if (kind == Edit::Kind::kStart) note_start(set);
     if (applied.wants_thinning && is_current(set)) merger_.allow_thinning(set.set->id);
@@ -554,6 +584,7 @@ void ShardLeader::suspend(Set& set) {
 void ShardLeader::give_up(Set& set, const Error& error) {
   spdlog::warn("pane set {} failed: {}", set.set->name(), error.message());
   set.publisher.drop_sums();  // They may be half made.
+  set.has_failed = true;
   suspend(set);
 }
 
@@ -587,7 +618,7 @@ Task<> ShardLeader::publish_soon(SharedSet set) {
 }
 
 Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle) {
-  const bool is_whole = merger_.missing().empty();
+  const bool is_whole = !merger_.is_cut_off(*set->set);
   const bool is_overloaded = merger_.drops_revisions(context_.runtime.now());
   const bool revises = !is_overloaded || merger_.is_busy();
   const auto [due_at, erasure] = edit.revision.value();
@@ -605,7 +636,9 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
   co_await apply_in_turn(*set, std::move(edit));
   std::vector<Served> due = followed(*set);
   std::erase_if(due, std::not_fn(is_due));
-  if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now())) co_return;
+  if (due.empty() || set->has_failed || !is_current(*set) ||
+      merger_.is_crowded(set->set->id, context_.runtime.now()))
+    co_return;
 
   const OpenVersion version = set->holding.open.version_of({.begin = set->holding.sealed.end});
   const OpenVersion revised = std::exchange(set->revised, version);

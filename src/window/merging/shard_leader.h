@@ -97,6 +97,7 @@ class ShardLeader {
     Turns revisions;
     OpenVersion revised;  // Of all its open panes, at the last revision.
     bool wants_publishing = false;
+    bool has_failed = false;     // Its panes may be half changed, so no edit counts until it starts again.
     Instant followers_known_at;  // Those of a former merger have had time to come by then.
     Charge charge;
   };
@@ -117,6 +118,7 @@ class ShardLeader {
   std::vector<Served> followed(const Set& set) const;
 
   Task<> run_round(PullPlanner::Round round);
+  Task<> merge(const PullPlanner::Round& round, std::vector<Edit> edits);
   Task<Result<Pulled>> pull_for(const PullPlanner::Round& round);
   static size_t bytes_to_join(const Panes& held, std::span<const PackedPane> added);
   void refuse_excess(const PullPlanner::Round& round, Pulled& pulled) const;

@@ -50,7 +50,7 @@ Readiness ShardRead::readiness(PullPlanner& planner, const PullPlanner::Moment& 
   const bool waits_in_any_case =
       request.awaits_panes && window_asked_first(windows, request).end > holding.unheld_through(windows);
   // Whoever waited for a partition that has no majority might wait for good.
-  const bool is_hopeless = !planner.missing().empty() && !waits_in_any_case;
+  const bool is_hopeless = planner.is_cut_off(set) && !waits_in_any_case;
   const Readiness later = is_hopeless ? Readiness::kNoPanes : Readiness::kNotYet;
   if (planner.phase(set.id) == PullPlanner::Phase::kRestoring || !is_in_step(holding.changes, marks) ||
       marks.seal() < request.watermark || marks.restatements_done() < request.restated)

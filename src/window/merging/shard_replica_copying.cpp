@@ -53,8 +53,9 @@ Task<CopyPanes::Reply> ShardReplica::answer(CopyPanes request) const {
       copy.panes.resize(count);
       return copy;
     };
-    copies.emplace_back(key,
-                        co_await offload(context_.runtime, holding.priority(Priority::kPane), make_copy));
+    copies.emplace_back(
+        key,
+        co_await offload(context_.runtime, holding.is_large ? Priority::kScan : Priority::kPane, make_copy));
   }
   std::multimap<size_t, std::pair<PaneSetId, PaneCopy>> by_size;
   for (auto& copy : copies) {

@@ -1,5 +1,6 @@
 #include "window/source/answer.h"
 
+#include "window/source/backlog_gate.h"
 #include "window/source/deltas.h"
 
 namespace millrace::window {
@@ -34,11 +35,12 @@ Cuts open_cuts(const PaneSet& set, TimeRange range, const Standing& standing = {
   };
 }
 
-// Of a pull's deltas and tails.
-Urgency urgency_of(Priority priority) {
-  return priority == Priority::kScan       ? Urgency::kHistory
-         : priority == Priority::kRevision ? Urgency::kRevisions
-                                           : Urgency::kFinals;
+// Of a pull's deltas and tails, and of all its scans if it is for a backlog.
+Urgency urgency_of(const PullTerms& terms) {
+  if (terms.is_overdue) return terms.priority == Priority::kPane ? Urgency::kOverdue : Urgency::kLongOverdue;
+  return terms.priority == Priority::kScan       ? Urgency::kHistory
+         : terms.priority == Priority::kRevision ? Urgency::kRevisions
+                                                 : Urgency::kFinals;
 }
 
 bool is_base(const Part& part) { return !part.changes && part.pass.work == SetCost::Work::kScanning; }
@@ -90,7 +92,6 @@ class Answer {
     for (size_t i = 0; i < sets.size(); ++i) {
       const Set set = set_of(sets[i], request_.sets[i], found_[i]);
       costs.push_back(set.cost);
-      set.recent.is_slow |= terms_.is_apart;
       if (!can_scan(set)) {
         set.found = {.is_too_much = true,
                      .is_slow = !set.cost->is_suspended(),
@@ -166,7 +167,7 @@ class Answer {
   }
 
   bool can_scan(const Set& set) const {
-    return !set.cost->is_suspended() && set.recent.is_slow == terms_.is_apart;
+    return !set.cost->is_suspended() && (terms_.is_apart || context_.runtime.now() >= set.recent.slow_until);
   }
 
   void plan(const Set& set) {
@@ -211,7 +212,7 @@ class Answer {
   // Their parts are only kept.
   void plan_for_other_shards(const std::set<partition::TableId>& joined) {
     is_for_others_ = true;
-    for (const auto& [known, wanted] : others_.foresee(request_, joined, context_.runtime.now())) {
+    for (const auto& [known, wanted] : others_.foresee(request_, joined, context_)) {
       PanesFound unused;
       if (const Set set = set_of(known, wanted, unused); can_scan(set)) plan(set);
     }
@@ -282,9 +283,9 @@ class Answer {
       }
     }
     for (const TimeRange time : lacking.list) {
-      const Urgency urgency = terms_.priority == Priority::kScan ? Urgency::kHistory
-                              : is_slice                         ? Urgency::kBases
-                                                                 : Urgency::kFinals;
+      const Urgency urgency = is_for_backlog(terms_) ? urgency_of(terms_)
+                              : is_slice             ? Urgency::kBases
+                                                     : Urgency::kFinals;
       const SharedPart part = add_part(set, time, cuts(time), urgency);
       part->pass.goes_on = true;
       part->is_fine = is_slice || time.end - time.begin <= kFineSealSpan;
@@ -326,7 +327,7 @@ class Answer {
         time.begin = known->end;
       }
       if (is_empty(time)) continue;
-      const SharedPart part = add_part(set, time, cuts(time), urgency_of(terms_.priority));
+      const SharedPart part = add_part(set, time, cuts(time), urgency_of(terms_));
       part->changes = changes;
       part->is_of_removed = is_of_removed;
       use(part, time, set, panes, failing);
@@ -368,7 +369,7 @@ class Answer {
              *part->origin == *origin_ && can_wait_for(set, *part);
     });
     if (known != set.recent.parts.end()) return use(*known, time, set, set.found.open.tail, Failing::kAll);
-    const SharedPart part = add_part(set, time, cuts_for(set.def, time), urgency_of(terms_.priority));
+    const SharedPart part = add_part(set, time, cuts_for(set.def, time), urgency_of(terms_));
     part->pass.after = std::move(after);
     part->pass.work = SetCost::Work::kRevising;
     use(part, time, set, set.found.open.tail, Failing::kAll);
@@ -384,9 +385,8 @@ class Answer {
     const bool has_groups = part.pass.shard_count <= set.part.count &&
                             (part.pass.is_by_value == set.part.is_by_value || part.pass.shard_count == 1);
     if (!has_groups || part.is_apart != terms_.is_apart) return false;
-    if (part.is_done() || terms_.priority == Priority::kScan) return true;
-    return part.urgency != Urgency::kHistory &&
-           (part.urgency != Urgency::kRevisions || !part.changes || terms_.priority == Priority::kRevision);
+    if (part.is_done() || part.urgency <= urgency_of(terms_)) return true;
+    return part.urgency == Urgency::kBases || (part.urgency == Urgency::kRevisions && !part.changes);
   }
 
   SharedPart add_part(const Set& set, TimeRange time, Cuts cuts, Urgency urgency) {

@@ -12,7 +12,7 @@ constexpr Duration kWaitMax = 3s;
 
 bool is_backlog_of_some_shards(const PullPanes& request) {
   const PullTerms& terms = request.terms;
-  return terms.purpose == PullTerms::Purpose::kSeal && terms.priority == Priority::kScan && !terms.is_apart &&
+  return terms.purpose == PullTerms::Purpose::kSeal && is_for_backlog(terms) && !terms.is_apart &&
          !terms.level.confirmed && std::ranges::any_of(request.sets, [&](const PanesWanted& set) {
            return set.part && set.part->count < terms.shard.count;
          });
@@ -22,7 +22,7 @@ bool is_backlog_of_some_shards(const PullPanes& request) {
 
 Task<std::shared_ptr<void>> BacklogGate::pass(PullPanes& request) {
   if (!is_backlog_of_some_shards(request)) co_return nullptr;
-  const partition::TableId id = request.terms.table;
+  const Key id{request.terms.table, request.terms.priority};
   partition::ReadLevel& level = request.terms.level;
   if (Table& table = tables_[id]; !table.waiting) {
     table.waiting = std::make_shared<Party>(Signal(runtime_), runtime_.now() + kWaitMax);
@@ -45,7 +45,7 @@ Task<std::shared_ptr<void>> BacklogGate::pass(PullPanes& request) {
   });
 }
 
-void BacklogGate::let_in_after(partition::TableId id, Duration wait) {
+void BacklogGate::let_in_after(Key id, Duration wait) {
   Party& party = *tables_.at(id).waiting;
   wait = std::max<Duration>(std::min<Duration>(wait, party.latest - runtime_.now()), 0us);
   party.timer =

@@ -1,12 +1,18 @@
 // Lets the backlog pulls of a table's shards go on together, so that they share snapshots and one scan.
 //
 // Sets that live on different shards would otherwise each have the same history read for them. Pulls that
-// come while others are being answered wait for those, and then go as one.
+// come while others are being answered wait for those, and then go as one. Each priority has a gate of
+// its own, so that no final waits for history.
 #pragma once
 
 #include "window/source/protocol.h"
 
 namespace millrace::window {
+
+// Whether a merger's pull reads more than the sets need that have kept up.
+inline bool is_for_backlog(const PullTerms& terms) {
+  return terms.priority == Priority::kScan || terms.is_overdue;
+}
 
 class BacklogGate {
  public:
@@ -26,15 +32,17 @@ class BacklogGate {
     Timestamp read_through = kBeginningOfTime;
   };
 
+  using Key = std::pair<partition::TableId, Priority>;
+
   struct Table {
     std::shared_ptr<Party> waiting;
     size_t running = 0;
   };
 
-  void let_in_after(partition::TableId id, Duration wait);
+  void let_in_after(Key id, Duration wait);
 
   Runtime& runtime_;
-  std::map<partition::TableId, Table> tables_;
+  std::map<Key, Table> tables_;
 };
 
 }  // namespace millrace::window

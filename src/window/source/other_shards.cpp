@@ -1,5 +1,7 @@
 #include "window/source/other_shards.h"
 
+#include "window/source/backlog_gate.h"
+
 namespace millrace::window {
 namespace {
 
@@ -8,7 +10,7 @@ constexpr Duration kLiveFor = 15s;
 // One that is further behind than this does not ask for what the others do.
 constexpr Duration kLagMax = 40s;
 
-bool is_live(const PullTerms& terms) { return terms.priority != Priority::kScan && !terms.is_apart; }
+bool is_live(const PullTerms& terms) { return !is_for_backlog(terms) && !terms.is_apart; }
 
 // Where the panes begin that it would seal or bring up to date.
 Timestamp open_from(const PanesWanted& wanted) {
@@ -117,7 +119,8 @@ const PanesWanted* OtherShards::model_for(const Set& set, std::span<const PanesW
 
 std::vector<OtherShards::Guess> OtherShards::foresee(const PullPanes& request,
                                                      const std::set<partition::TableId>& joined,
-                                                     Instant now) {
+                                                     const Context& context) {
+  const Instant now = context.runtime.now();
   const PullTerms& terms = request.terms;
   const auto table = tables_.find(terms.table);
   std::vector<Guess> guesses;
@@ -127,7 +130,7 @@ std::vector<OtherShards::Guess> OtherShards::foresee(const PullPanes& request,
   const TimeRange slice = models[0]->open->slice;
   for (auto& [id, set] : table->second) {
     if (set.shards.contains(terms.shard.index) || now - set.asked_at > kLiveFor ||
-        set.known.set->joined != joined || is_large(*set.known.compiled_set) ||
+        set.known.set->joined != joined || context.tuning.is_large(set.known.compiled_set->recent_cells) ||
         set.sealed.end < open_from(*models[0]) - 2 * kLagMax)
       continue;
     std::optional<PanesWanted> wanted;

@@ -28,7 +28,7 @@ class OtherShards {
   // hold.
   // No set's deltas are guessed at twice in a round.
   std::vector<Guess> foresee(const PullPanes& request, const std::set<partition::TableId>& joined,
-                             Instant now);
+                             const Context& context);
 
  private:
   // As far as any of its shards has come.

@@ -29,7 +29,7 @@ std::optional<Timestamp> end_of_slices(std::span<const PanesWanted> sets) {
 
 bool is_for_finals(const PullPanes& request) {
   return request.terms.purpose == Purpose::kSeal && request.terms.priority == Priority::kPane &&
-         !has_tail(request) && !end_of_slices(request.sets);
+         !request.terms.is_overdue && !has_tail(request) && !end_of_slices(request.sets);
 }
 
 PaneSource::PaneSource(const Context& context) : context_(context) {}
@@ -97,7 +97,7 @@ Task<std::vector<Snapshot>> PaneSource::read(const PullPanes& request, PullPanes
   partition::Views views = co_await context_.partitions.read(terms.table, request.partitions, terms.level);
   // Such a pull needs every partition anyway. Without one that is merely slow, the others would be scanned
   // once for this shard, and again for the rest.
-  const bool needs_all = terms.priority != Priority::kRevision || terms.is_for_stragglers;
+  const bool needs_all = terms.priority != Priority::kRevision || terms.is_for_stragglers || terms.is_overdue;
   if (terms.purpose == Purpose::kSeal && needs_all && !has_tail(request) &&
       std::ranges::count(views.redirected, context_.rpc.self(), &partition::Redirect::leader) > 0)
     views.served.clear();

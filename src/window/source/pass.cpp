@@ -29,6 +29,8 @@ constexpr Duration kDearLeftOutAfter = 1750ms;
 constexpr std::chrono::nanoseconds kDear = 2us;
 // One that serves a reader goes sooner, since anybody may make those.
 constexpr std::chrono::nanoseconds kDearForReaders = 500ns;
+// The time of a shorter scan tells little of its records.
+constexpr Duration kDearTimeMin = 5ms;
 // With less, its time goes into fetching groups, and comes and goes with the machine's load.
 constexpr uint64_t kDearWorkMin = 64;
 // Small fillers are packed together, since a job for each would keep the event loop busy.
@@ -63,8 +65,7 @@ class Job {
   // may have no room for it. A few sets lose nothing by reading one partition after the other, and being
   // packed in between.
   Task<> run(std::vector<Source> sources, TimeRange time, uint32_t event_time) {
-    const size_t count =
-        pace_.priority == Priority::kScan && fillers_.size() <= kFewSets ? 1 : sources.size();
+    const size_t count = pace_.is_long && fillers_.size() <= kFewSets ? 1 : sources.size();
     for (std::span left = sources; !left.empty() && !fillers_.empty(); left = left.subspan(count)) {
       co_await read({left.begin(), left.begin() + static_cast<ptrdiff_t>(count)}, time, event_time);
       if (left.size() > count) co_await pack_large();
@@ -137,7 +138,11 @@ class Job {
     context_.runtime.metrics()["window_summaries_scanned_total"] += scan->summaries_read();
 
     for (const Target& target : fillers_) {
-      note_cost(*target.pass->compiled_set, scan->cost_of(target.place));
+      Scan::Cost cost = scan->cost_of(target.place);
+      note_cost(*target.pass->compiled_set, cost);
+      // A short scan has timed only one of its two ways.
+      cost.least = cost.most;
+      target.pass->is_still_slow |= !is_limited_ && cost.total >= kDearTimeMin && is_dear(*target.pass, cost);
       target.pass->scanned += share_of(scan->records_read(), target.pass->range, time);
     }
   }
@@ -211,18 +216,20 @@ class Job {
     for (const Target& target : fillers_) target.pass->is_too_much |= target.pass->is_slow;
   }
 
+  bool is_dear(const Pass& pass, const Scan::Cost& cost) const {
+    return cost.work >= kDearWorkMin * cost.records &&
+           (cost.least >= kDear || (pass.is_unprivileged && pace_.priority != Priority::kScan &&
+                                    (cost.least >= kDearForReaders || cost.most >= kDear)));
+  }
+
   // Only if that takes the greater part of the work from the others.
   void mark_dear(const Scan& scan) const {
     std::vector<Pass*> dear;
     std::chrono::nanoseconds balance{};
     for (const auto& [pass, filler, place, noted] : fillers_) {
       const Scan::Cost cost = scan.cost_of(place);
-      const bool is_dear =
-          cost.work >= kDearWorkMin * cost.records &&
-          (cost.least >= kDear || (pass->is_unprivileged && pace_.priority != Priority::kScan &&
-                                   (cost.least >= kDearForReaders || cost.most >= kDear)));
-      balance += (cost.least + cost.most) * (is_dear ? 1 : -1);
-      if (is_dear) dear.push_back(pass);
+      balance += (cost.least + cost.most) * (is_dear(*pass, cost) ? 1 : -1);
+      if (is_dear(*pass, cost)) dear.push_back(pass);
     }
     for (Pass* pass : dear) pass->is_slow |= balance.count() > 0;
   }
@@ -319,7 +326,7 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
   if (passes[0]->logged) sources.push_back({.logged = passes[0]->logged});
   if (sources.empty()) co_return;
   // The workers divide the partitions of history, which is long. Otherwise they first divide the passes.
-  const bool is_history = pace.priority == Priority::kScan;
+  const bool is_history = pace.is_long;
   const std::vector<Team> teams =
       in_teams(passes, is_history ? (pace.workers + sources.size() - 1) / sources.size() : pace.workers);
   std::list<Job> jobs;

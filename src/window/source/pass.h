@@ -45,6 +45,7 @@ struct Pass {
   // Others should not wait for it again: it exceeded its allowance, or was among the dear ones in a long
   // scan.
   bool is_slow = false;
+  bool is_still_slow = false;  // It was scanned apart, and its records were dear.
 };
 
 struct Pace {
@@ -57,6 +58,7 @@ struct Pace {
   std::function<Priority()> step_priority;
   // If it is not empty, it gives the pause before each step.
   std::function<Duration()> rest;
+  bool is_long = false;  // Whether it may read much time, as for history.
 };
 
 // Passes that read the same rows of the change logs, or stored records from the same positions that overlap

@@ -276,6 +276,10 @@ struct PullTerms {
   Since<9> since_9;
   // With kSeal: it is for the deltas of open panes, and no final waits for it.
   bool is_for_stragglers = false;
+  // With kSeal: it reads again, or catches up, for sets whose own finals wait for that. So it goes after
+  // other sets' finals, and before all history. Its priority is kPane if it reads little, and otherwise
+  // kRevision.
+  bool is_overdue = false;
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.
@@ -296,6 +300,8 @@ struct PullPanes {
     Since<9> since_9;
     // Earlier readings of the clock may lack the name of a write that the pull's seal has passed.
     uint64_t clock_version = 0;
+    // A small dimension that was out of reach, if partitions went unserved for that.
+    std::optional<partition::TableId> lacked_dimension;
   };
 
   PullTerms terms;
@@ -339,6 +345,8 @@ struct SurveyRecords {
     std::vector<partition::Change> changes;
     Since<8> since_8;
     std::optional<JoinedState> joined;  // If the level names any dimensions.
+    Since<9> since_9;
+    std::optional<partition::TableId> lacked_dimension;  // See PullPanes.
   };
 
   partition::TableId table;

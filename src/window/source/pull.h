@@ -25,9 +25,10 @@ struct Pulled {
   std::vector<partition::PartitionId> missing;  // In order.
   Timestamp cutoff = kBeginningOfTime;          // See PullPanes.
   bool is_consistent = true;
-  size_t partitions = 0;       // That have answered.
-  Cut cut;                     // See PullPanes.
-  uint64_t clock_version = 0;  // Likewise.
+  size_t partitions = 0;                               // That have answered.
+  Cut cut;                                             // See PullPanes.
+  uint64_t clock_version = 0;                          // Likewise.
+  std::optional<partition::TableId> lacked_dimension;  // Likewise, if some are missing.
 };
 
 // Waits until this node's reading of the clock has that version, or the clock's own if that is lower, and

@@ -135,7 +135,7 @@ Task<> RecentScans::run(ScanQueue::Order order, std::span<const SharedPart> part
     pass.logged = nullptr;
     part->used_at = context_.runtime.now();
     Set& set = of(table, part->set->id);
-    set.is_slow |= pass.is_slow;
+    if (pass.is_slow || pass.is_still_slow) set.slow_until = context_.runtime.now() + kSlowFor;
     if (!outcome || pass.is_too_much) {
       std::erase(set.parts, part);
       continue;

@@ -26,6 +26,9 @@ struct Origin {
 
 class RecentScans {
  public:
+  // A set stays apart for this long after it was last found slow.
+  static constexpr Duration kSlowFor = 20s;
+
   // The end of a scan.
   struct Ending {
     Signal signal;
@@ -65,7 +68,7 @@ class RecentScans {
 
   struct Set {
     std::vector<SharedPart> parts;  // Oldest first.
-    bool is_slow = false;           // It is scanned only for pulls that are apart.
+    Instant slow_until;             // It is scanned only for pulls that are apart.
     Instant used_at;
   };
 

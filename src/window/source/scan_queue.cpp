@@ -11,6 +11,7 @@ using Order = ScanQueue::Order;
 using Urgency = ScanQueue::Urgency;
 using partition::Snapshot;
 
+constexpr size_t kOverdueScansMax = 2;
 constexpr size_t kHistoryScansMax = 2;
 constexpr size_t kHistoryScansApartMax = 8;
 constexpr size_t kHistoryWaitingMax = 256;
@@ -34,17 +35,16 @@ bool are_same(std::span<const Snapshot> some, std::span<const Snapshot> others) 
 }
 
 // Readers' pulls have been joined before they come here.
-bool is_shareable(const Order& order) {
+bool is_shareable(const Order& order, const Tuning& tuning) {
   return !order.is_apart && (order.urgency != Urgency::kHistory || order.is_for_mergers) &&
-         std::ranges::none_of(order.passes, [](const auto& pass) {
-           return is_large(*pass->compiled_set) || pass->compiled_set->reach > 0us;
+         std::ranges::none_of(order.passes, [&](const auto& pass) {
+           return tuning.is_large(pass->compiled_set->recent_cells) || pass->compiled_set->reach > 0us;
          });
 }
 
 Priority priority_of(Urgency urgency) {
-  return urgency == Urgency::kHistory     ? Priority::kScan
-         : urgency == Urgency::kRevisions ? Priority::kRevision
-                                          : Priority::kPane;
+  if (urgency == Urgency::kFinals || urgency == Urgency::kBases) return Priority::kPane;
+  return urgency == Urgency::kHistory ? Priority::kScan : Priority::kRevision;
 }
 
 std::shared_ptr<void> count_in(size_t& count) {
@@ -57,6 +57,8 @@ std::shared_ptr<void> count_in(size_t& count) {
 ScanQueue::ScanQueue(const Context& context)
     : context_(context),
       growth_(context),
+      overdue_(context.runtime, kOverdueScansMax),
+      long_overdue_(context.runtime, kOverdueScansMax),
       history_(context.runtime, kHistoryScansMax),
       history_apart_(context.runtime, kHistoryScansApartMax) {}
 
@@ -79,7 +81,7 @@ Task<> ScanQueue::read(Order order) {
   if (order.passes.empty()) co_return;
   const std::vector<std::shared_ptr<Pass>> own = order.passes;
   std::erase_if(open_, std::mem_fn(&std::weak_ptr<Batch>::expired));
-  const bool shares = is_shareable(order);
+  const bool shares = is_shareable(order, context_.tuning);
   std::shared_ptr<Batch> batch = shares ? join(order) : nullptr;
   if (!batch) {
     if (order.urgency == Urgency::kHistory &&
@@ -115,9 +117,12 @@ Task<> ScanQueue::run(Batch& batch) {
   const auto is_this = [&](const std::weak_ptr<Batch>& open) { return open.lock().get() == &batch; };
   const auto is_open = [&] { return std::ranges::any_of(open_, is_this); };
   if (is_open()) co_await sleep(context_.runtime, kGatherFor);
+  const bool is_overdue = order.urgency == Urgency::kOverdue || order.urgency == Urgency::kLongOverdue;
   Turns::Turn turn;
   if (order.urgency == Urgency::kHistory) {
     turn = co_await (order.is_apart ? history_apart_ : history_).take();
+  } else if (!order.is_apart && is_overdue) {
+    turn = co_await (order.urgency == Urgency::kOverdue ? overdue_ : long_overdue_).take();
   } else if (!order.is_apart && order.urgency == Urgency::kBases) {
     Turns& turns = bases_.try_emplace({order.table, is_open()}, context_.runtime, 1).first->second;
     turn = co_await turns.take(micros(order.passes[0]->range.begin));
@@ -134,6 +139,7 @@ Task<> ScanQueue::run(Batch& batch) {
   const size_t sharers = order.is_apart ? running_apart_ : is_at_leisure ? 2 : 1;
   Pace pace{priority_of(order.urgency), std::max<size_t>(context_.runtime.worker_count() / sharers, 1),
             order.is_apart, growth_, last_records_};
+  pace.is_long = order.urgency == Urgency::kHistory || order.urgency == Urgency::kLongOverdue;
   if (order.urgency == Urgency::kBases) {
     pace.step_priority = [&] {
       is_at_leisure = is_at_leisure && has_time_to_spare(batch);

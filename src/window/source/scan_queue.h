@@ -8,9 +8,6 @@
 
 namespace millrace::window {
 
-// Others should not wait for such a set's scans.
-inline bool is_large(const CompiledPaneSet& set) { return set.recent_cells > 500'000; }
-
 class ScanQueue {
  public:
   enum class Urgency : uint8_t {
@@ -22,6 +19,10 @@ class ScanQueue {
     // Tails, and deltas that no final waits for. A table's run one at a time too, so that the shards
     // which ask meanwhile share the next.
     kRevisions,
+    // What some sets' finals wait for, beyond the usual: see PullTerms::is_overdue. A few of each kind run at
+    // a time, so that a long one holds up no short one. They give way to other sets' finals.
+    kOverdue,
+    kLongOverdue,
     // A few run at a time, on the background workers. The system gives those a quarter of a busy processor.
     kHistory,
   };
@@ -59,6 +60,8 @@ class ScanQueue {
   const Context& context_;
   Growth growth_;
   LastRecordKeeper last_records_{context_};
+  Turns overdue_;
+  Turns long_overdue_;
   Turns history_;
   Turns history_apart_;
   std::map<std::pair<partition::TableId, bool>, Turns> bases_;  // Large sets have their own.

@@ -13,7 +13,15 @@ struct Survey {
   uint32_t restated = 0;                   // The last restatement that any has logged.
   std::vector<partition::Change> changes;  // See SurveyRecords::changes_after.
   std::optional<JoinedState> joined;
+  std::optional<partition::TableId> lacked_dimension;  // As in Pulled.
 };
+
+// Says whose fault it is that a Survey or a Pulled has missing partitions.
+Error unreachable(const partition::Router& router, partition::TableId table, const auto& found) {
+  if (!found.lacked_dimension) return partition::unreachable(*router.table(table), found.missing);
+  return partition::unreachable(*router.table(*found.lacked_dimension),
+                                std::array<partition::PartitionId, 1>{});
+}
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);
 // Has all that was acknowledged before, also in the dimensions that the view joins.

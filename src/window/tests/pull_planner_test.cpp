@@ -67,7 +67,7 @@ TEST_F(Decisions, OneRoundSealsAllLiveSetsAndWaitsForNeitherARefreshNorABacklog)
   add({1min, 10s}, kStart);
   add({1h, 10s}, kStart - 5min);
   const auto first = step();
-  EXPECT_TRUE(first.contains(Lane::kRevisions) && first.contains(Lane::kBacklog));
+  EXPECT_TRUE(first.contains(Lane::kRevisions) && first.contains(Lane::kResumed));
   clock.marks.watermark = kStart + 12s;
   now += 200ms;
   const auto rounds = step();
@@ -479,7 +479,7 @@ TEST_F(Decisions, ARevisionClaimsAnErasureOnlyOnceTheSealedPanesHaveIt) {
   merger.set_demand(add({1min, 10s}, kStart), {.revise_at = now + 1h});
   clock.marks.restatements = {.issued = 1, .done = 1, .last_erasure = 1};
   answer(step().at(Lane::kFinals), with_changes(1, {}, {{{kStart - 10s, kStart}}}));
-  const PullPlanner::Round rereading = step().at(Lane::kBacklog);
+  const PullPlanner::Round rereading = step().at(Lane::kRereads);
   EXPECT_THAT(step(), IsEmpty());
   answer(rereading, with_changes(1, {}));
   EXPECT_EQ(answer(step().at(Lane::kRevisions), with_changes(1, {})).at(0).revision->last_erasure, 1);
@@ -586,7 +586,74 @@ TEST_F(Decisions, OnlyStaleStretchesThatFinalsNeedAreReadAgainAndNoOtherSetWaits
   clock.marks.watermark = kStart + 20s;
   const auto rounds = step();
   EXPECT_EQ(rounds.at(Lane::kFinals).pull.sets.at(0).set->id, shorter);
-  EXPECT_THAT(rounds.at(Lane::kBacklog).pull.sets.at(0).held.stale.list, ElementsAre(marked.list[1]));
+  EXPECT_THAT(rounds.at(Lane::kRereads).pull.sets.at(0).held.stale.list, ElementsAre(marked.list[1]));
+}
+
+TEST_F(Decisions, AShortRereadWaitsForNeitherALongOneNorANewSet) {
+  const PaneSetId shorter = add({1min, 10s}, kStart);
+  const PaneSetId longer = add({30min, 10s}, kStart);
+  const SharedPaneSet fresh = set_of({1h, 10s});
+  merger.add(fresh);
+  merger.restore(fresh->id, {{.range = {kBeginningOfTime, kBeginningOfTime}}}, moment());
+  ASSERT_TRUE(step().contains(Lane::kBacklog));
+  clock.marks.watermark = kStart + 10s;
+  now += 200ms;
+  answer(step().at(Lane::kFinals), with_changes(1, {}, {{{kStart - 20min, kStart}}}));
+  const auto rounds = step();
+  for (const auto& [lane, set] : {std::pair(Lane::kRereads, shorter), {Lane::kLongRereads, longer}}) {
+    const Pull& pull = rounds.at(lane).pull;
+    ASSERT_EQ(pull.sets.size(), 1);
+    EXPECT_EQ(pull.sets[0].set->id, set);
+    EXPECT_TRUE(pull.terms.is_overdue);
+  }
+}
+
+TEST_F(Decisions, ASetThatIsStillMergingSitsOutTheNextSealAndHoldsUpNoOther) {
+  const PaneSetId quick = add({10s, 10s}, kStart);
+  const PaneSetId merging = add({1min, 10s}, kStart);
+  clock.marks.watermark = kStart + 10s;
+  const PullPlanner::Round first = step().at(Lane::kFinals);
+  merger.end(first, moment(), merger.absorb(first, Pulled{std::vector<PanesFound>(2)}, moment()));
+  clock.marks.watermark = kStart + 20s;
+  for (const PaneSetId set : {quick, merging}) {
+    EXPECT_FALSE(step().contains(Lane::kFinals));
+    merger.note_merged(set, first.kind);
+    const PullPlanner::Round next = step().at(Lane::kFinals);
+    ASSERT_EQ(next.pull.sets.size(), 1);
+    EXPECT_EQ(next.pull.sets[0].set->id, set);
+    answer(next);
+  }
+}
+
+TEST_F(Decisions, ASealDoesNotWaitForASliceThatIsReadAsHistory) {
+  add_with_slice({1min, 10s});
+  read_mark = kStart + 1h;
+  std::optional<PullPlanner::Round> history;
+  while (!history) {
+    for (const auto& [lane, round] : step())
+      lane == Lane::kBacklog ? void(history = round) : void(answer(round));
+  }
+  const Timestamp from = history->pull.sets.at(0).open->slice.begin;
+  clock.marks.watermark = from + 10s;
+  EXPECT_EQ(step().at(Lane::kFinals).pull.sets.at(0).range, (TimeRange{from, from + 10s}));
+  EXPECT_THAT(answer(*history), IsEmpty());
+}
+
+TEST_F(Decisions, OnlyTheSetsThatJoinADimensionAreCutOffWithIt) {
+  const SharedPaneSet plain = set_of({10s, 10s});
+  const auto joining = std::make_shared<PaneSet>(PaneSetDef{.table = 1, .windows = {{20s, 10s}}});
+  joining->joined = {7};
+  merger.add(joining);
+  merger.restore(joining->id, {{.range = {kStart - 1h, kStart}}}, moment());
+  const PullPlanner::Round round = step().at(Lane::kRevisions);
+  merger.absorb(round, Pulled{.sets = std::vector<PanesFound>(1), .missing = {0}, .lacked_dimension = 7},
+                moment());
+  merger.end(round, moment());
+  EXPECT_TRUE(merger.is_cut_off(*joining));
+  EXPECT_FALSE(merger.is_cut_off(*plain));
+  now += 1s;
+  answer(step().at(Lane::kRevisions));
+  EXPECT_FALSE(merger.is_cut_off(*joining));
 }
 
 TEST_F(Decisions, ALoadOfHistoryThatGoesOnDoesNotHoldUpFinalsForGood) {
@@ -594,7 +661,7 @@ TEST_F(Decisions, ALoadOfHistoryThatGoesOnDoesNotHoldUpFinalsForGood) {
   clock.marks.watermark = kStart + 10s;
   answer(step().at(Lane::kFinals), with_changes(1, {}, {{{kStart - 30s, kStart - 20s}}}));
   const Edit edit =
-      answer(step().at(Lane::kBacklog), with_changes(2, {}, {{{kStart - 20s, kStart - 10s}}})).at(0);
+      answer(step().at(Lane::kRereads), with_changes(2, {}, {{{kStart - 20s, kStart - 10s}}})).at(0);
   EXPECT_FALSE(edit.status.awaits_rereading);
   EXPECT_THAT(edit.status.changes.stale.list, ElementsAre(TimeRange{kStart - 20s, kStart - 10s}));
 }

@@ -103,6 +103,26 @@ TEST_F(SlowViews, AHundredSlowSetsAreNotSuspended) {
   EXPECT_EQ(metric("window_pane_sets_suspended_total"), 0);
 }
 
+TEST_F(SlowViews, ASetThatOneBurstMadeSlowSharesItsScansAgain) {
+  form();
+  create({.window = {1s, 1s}});
+  create({.window = {1s, 1s}, .terms = {laborious_term(0)}, .keys = {"district"}});
+  Timestamp time = kStart - 1h;
+  // The district says how much work a record takes.
+  const auto scans_of_each_record = [&](int seconds, int32_t district = 1) {
+    const int64_t before = metric("window_records_scanned_total");
+    for (int second = 0; second < seconds; ++second, time += 1s, world->run_for(1s))
+      write(std::array{Record{1, time, district}}, time + 1s);
+    return 1.0 * static_cast<double>(metric("window_records_scanned_total") - before) / seconds;
+  };
+  scans_of_each_record(10);
+  const double usual = scans_of_each_record(10);
+  scans_of_each_record(1, 8 << 20);
+  ASSERT_GT(scans_of_each_record(10), 1.5 * usual);
+  scans_of_each_record(40);
+  EXPECT_LT(scans_of_each_record(10), 1.2 * usual);
+}
+
 TEST_F(SlowViews, ALeaderGivesASlowSetOnlyApart) {
   form(1);
   const ModelView model{.window = {10s, 10s}, .terms = {laborious_term(8 << 20)}};
