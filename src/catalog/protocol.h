@@ -114,6 +114,9 @@ struct Load {
 
   uint32_t busy_permille = 0;                  // Of the loop, or of whatever else is scarcer.
   std::map<consensus::GroupId, uint64_t> led;  // The bytes a second of those that it leads. None is zero.
+  Since<9> since_9;
+  bool lags = false;             // It has lately been behind with its own work, however idle it seems.
+  bool finals_are_late = false;  // Those that it merges or sends, by anybody's fault.
 };
 
 // The bytes of the partitions that a node leads, for the catalog's leader.

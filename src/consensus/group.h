@@ -41,6 +41,8 @@ struct GroupStatus {
   bool needs_floor = false;
   bool is_emptied = false;  // Its disk is younger than the group, which has yet to take it in.
   bool awaits_rescue = false;
+  Since<9> since_9;
+  LogIndex leader_commit_index = 0;  // As a follower last heard it. Its own log may end before that.
 };
 
 // Use it only on the loop, until Host::close() or Host::drop().

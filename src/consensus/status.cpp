@@ -69,7 +69,8 @@ GroupStatus Replica::status() const {
                      .behind_floor = raft_.is_behind_floor(),
                      .needs_floor = needs_floor(),
                      .is_emptied = raft_.is_emptied(),
-                     .awaits_rescue = raft_.awaits_rescue()};
+                     .awaits_rescue = raft_.awaits_rescue(),
+                     .leader_commit_index = raft_.leader_commit()};
   if (leading()) {
     status.role = GroupStatus::Role::kLeader;
   } else if (!has_state() ||

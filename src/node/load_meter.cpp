@@ -1,6 +1,7 @@
 #include "node/load_meter.h"
 
 #include <cmath>
+#include <ranges>
 
 namespace millrace::node {
 namespace {
@@ -10,6 +11,12 @@ constexpr double kBytesPerSecondMin = 20e3;  // Of a partition that is worth rep
 constexpr double kSaturatedLoop = 0.85;
 // If a leader fails, each of its followers takes on half of its work.
 constexpr double kRoomForFailover = 1.5;
+// No sound link or disk takes this long over an entry, since as much silence would bring an election.
+constexpr Duration kEntryTimeMax = 1s;
+constexpr double kLagMax = 0.6;
+// A node with many writes looks this often whether its loop wakes when it should.
+constexpr Duration kWatchEvery = 100ms;
+constexpr Duration kFinalsLateFrom = 3s;
 
 double in_seconds(Duration duration) { return duration / 1.0s; }
 
@@ -25,12 +32,43 @@ LoadMeter::Totals totals_of(Storage& node) {
       .views = used_by("pane") + used_by("revision") + Duration(metrics["window_background_micros_total"]),
       .records_saved = metrics[R"(records_total{outcome="saved"})"],
       .records_scanned = metrics["window_records_scanned_total"]};
-  for (const consensus::GroupId id : node.groups.awake_groups())
-    totals.applied_bytes[id] = node.groups.find(id)->applied_bytes();
+  totals.sets_behind = Duration(metrics["window_sets_behind_micros_total"]);
+  for (const consensus::GroupId id : node.groups.awake_groups()) {
+    const consensus::Group& group = *node.groups.find(id);
+    LoadMeter::Replica& replica =
+        totals.replicas[id] = {group.applied_bytes(), group.leading(), group.applied()};
+    if (group.has_majority())
+      replica.due = replica.leads ? group.next_index() - 1 : group.status().leader_commit_index;
+  }
   return totals;
 }
 
+// Sleeps for about kInterval, and returns for how much of that the loop could not be woken.
+Task<Duration> sleep_watchfully(Runtime& runtime, Duration step) {
+  Duration overslept{};
+  for (const Instant end = runtime.now() + kInterval; runtime.now() < end;) {
+    const Instant due = runtime.now() + step;
+    co_await sleep(runtime, step);
+    overslept += runtime.now() - due;
+  }
+  co_return overslept;
+}
+
 }  // namespace
+
+// Most of those that it leads, or most of those that it follows. One alone may have slow peers.
+bool LoadMeter::are_replicas_behind(const Totals& totals, const Reading& reading) {
+  std::map<bool, int> surplus;  // Of those that are behind, by whether they lead.
+  for (const consensus::GroupId id : std::views::keys(reading.bytes_per_second)) {
+    const Replica& replica = totals.replicas.at(id);
+    auto& due = groups_.at(id).due;
+    std::erase_if(due, [&](const auto& then) { return then.second <= replica.applied || replica.due == 0; });
+    const bool is_behind = !due.empty() && uptime_ - due.front().first >= kEntryTimeMax;
+    surplus[replica.leads] += is_behind ? 1 : -1;
+    if (due.empty() || due.back().second < replica.due) due.emplace_back(uptime_, replica.due);
+  }
+  return surplus[true] > 0 || surplus[false] > 0;
+}
 
 LoadMeter::Reading LoadMeter::update(const Totals& totals, Duration passed) {
   Reading reading;
@@ -54,11 +92,16 @@ LoadMeter::Reading LoadMeter::update(const Totals& totals, Duration passed) {
                            kRoomForFailover * (loop + workers) / std::max(workers_, 2.0),
                            follow(under_pressure_, in_seconds(totals.under_pressure))});
 
-  std::erase_if(groups_, [&](const auto& group) { return !totals.applied_bytes.contains(group.first); });
-  for (const auto& [id, bytes] : totals.applied_bytes) {
-    if (const double rate = follow(groups_[id], bytes); rate >= kBytesPerSecondMin)
+  std::erase_if(groups_, [&](const auto& group) { return !totals.replicas.contains(group.first); });
+  for (const auto& [id, replica] : totals.replicas) {
+    if (const double rate = follow(groups_[id].bytes, replica.applied_bytes); rate >= kBytesPerSecondMin)
       reading.bytes_per_second[id] = rate;
   }
+
+  uptime_ += passed;
+  lag_ = std::lerp(are_replicas_behind(totals, reading) ? 1 : 0, lag_, weight_of_past);
+  reading.lags = std::max({lag_, follow(overslept_, in_seconds(totals.overslept)),
+                           follow(sets_behind_, in_seconds(totals.sets_behind))}) > kLagMax;
   return reading;
 }
 
@@ -66,17 +109,24 @@ Task<> keep_reporting_load(Storage& node) {
   Runtime& runtime = node.rpc.runtime();
   LoadMeter meter(runtime.worker_count());
   Duration under_pressure{};
+  Duration overslept{};
+  bool has_writes = false;
   for (Instant report_at = runtime.now();;) {
     const Instant began = runtime.now();
-    co_await sleep(runtime, kInterval);
+    overslept += co_await sleep_watchfully(runtime, has_writes ? kWatchEvery : kInterval);
     const Duration passed = runtime.now() - began;
     LoadMeter::Totals totals = totals_of(node);
     totals.under_pressure = under_pressure += node.scheduler.pressure() > 0 ? passed : Duration();
+    totals.overslept = overslept;
     const LoadMeter::Reading reading = meter.update(totals, passed);
+    has_writes = !reading.bytes_per_second.empty();
 
-    catalog::Load load{static_cast<uint32_t>(reading.busy * 1000)};
+    catalog::Load load{.busy_permille = static_cast<uint32_t>(reading.busy * 1000),
+                       .lags = reading.lags,
+                       .finals_are_late = runtime.metrics()["finals_behind_seconds"] >= kFinalsLateFrom / 1s};
+    runtime.metrics()["lagging"] = load.lags ? 1 : 0;
     runtime.metrics()["busy_percent"] = load.busy_permille / 10;
-    if (reading.bytes_per_second.empty() || (runtime.now() < report_at && !reading.is_saturated)) continue;
+    if (!has_writes || (runtime.now() < report_at && !reading.is_saturated)) continue;
     for (const auto& [id, rate] : reading.bytes_per_second) {
       if (node.groups.find(id)->leading()) load.led[id] = static_cast<uint64_t>(rate);
     }

@@ -1,5 +1,11 @@
-// Measures how busy a node is with writes, and with the views of what is written.
+// Measures how busy a node is with writes, and with the views of what is written, and whether it keeps up.
+//
+// Processor time does not show a machine that is stopped now and then, or whose link or disk is slow: the
+// slower it is, the idler it looks. So a node also says whether it *lags*, which is judged by the clock
+// alone.
 #pragma once
+
+#include <deque>
 
 #include "node/storage.h"
 
@@ -7,6 +13,14 @@ namespace millrace::node {
 
 class LoadMeter {
  public:
+  struct Replica {
+    uint64_t applied_bytes = 0;
+    bool leads = false;
+    // What it has applied, and what it would have if it were instant. That leaves out what only others delay.
+    consensus::LogIndex applied = 0;
+    consensus::LogIndex due = 0;
+  };
+
   // What a node has done since it started.
   struct Totals {
     Duration loop{};
@@ -14,15 +28,18 @@ class LoadMeter {
     Duration writes{};        // The workers' time for them.
     Duration views{};         // And for views.
     Duration under_pressure{};
+    Duration overslept{};    // By the loop, as a timer saw it.
+    Duration sets_behind{};  // For which most of the pane sets that it works on were.
     int64_t records_saved = 0;
     int64_t records_scanned = 0;
-    std::map<consensus::GroupId, uint64_t> applied_bytes;
+    std::map<consensus::GroupId, Replica> replicas;
   };
 
   struct Reading {
     double busy = 0;  // 1 is all that the node can do.
     std::map<consensus::GroupId, double> bytes_per_second;
     bool is_saturated = false;  // The figures are then of the last interval alone, since means would lag.
+    bool lags = false;
   };
 
   explicit LoadMeter(size_t workers) : workers_(static_cast<double>(workers)) {}
@@ -36,7 +53,18 @@ class LoadMeter {
     double mean = 0;
   };
 
+  struct Group {
+    Rate bytes;
+    std::deque<std::pair<Duration, consensus::LogIndex>> due;  // With their times, as in `uptime_`.
+  };
+
+  bool are_replicas_behind(const Totals& totals, const Reading& reading);
+
   double workers_;
+  Duration uptime_{};
+  double lag_ = 0;  // The share of the time for which its replicas have lately been behind.
+  Rate overslept_;
+  Rate sets_behind_;
   Rate loop_;
   Rate loop_waiting_;
   Rate writes_;
@@ -44,7 +72,7 @@ class LoadMeter {
   Rate under_pressure_;
   Rate saved_;
   Rate scanned_;
-  std::map<consensus::GroupId, Rate> groups_;
+  std::map<consensus::GroupId, Group> groups_;
 };
 
 // Sends catalog::Load for as long as it runs.

@@ -33,15 +33,18 @@ constexpr Duration kBusyTimeMin = 20s;
 // Longer than the writes that waited for a failover take. What a node has inherited then stays with it, and
 // every final waits for the slices that it falls behind with.
 constexpr Duration kHeirFullTimeMin = 6s;
+// Longer than a failover's or a move's backlog takes, and well within the time by which slices are early.
+constexpr Duration kLagTimeMin = 6s;
 
 // The least of the reports that cover the last `span`, or zero if they cover less.
-double least_busy(const std::deque<std::pair<Instant, double>>& reports, Duration span, Instant now) {
-  double least = INFINITY;
-  for (const auto& [at, busy] : std::views::reverse(reports)) {
-    least = std::min(least, busy);
-    if (now - at >= span) return least;
+template <class Sample, class Figure>
+Figure least(const std::deque<Sample>& reports, Figure Sample::* figure, Duration span, Instant now) {
+  Figure found = reports.back().*figure;
+  for (const Sample& report : std::views::reverse(reports)) {
+    found = std::min(found, report.*figure);
+    if (now - report.at >= span) return found;
   }
-  return 0;
+  return {};
 }
 
 }  // namespace
@@ -145,11 +148,11 @@ std::vector<Relocate> Forecast::relieve() {
   std::map<partition::TableId, Placements> moves;
   for (const auto& [address, node] : nodes_) {
     if (!node.needs_relief) continue;
-    if (node.led == 0 && node.busy_at_best > kFull) {
+    if (node.delays_finals || (node.led == 0 && node.busy_at_best > kFull)) {
       if (const auto id = shed_merger(address)) moves[id->table][id->index] = shards_.at(*id).replicas;
     }
-    if (node.work < kWorkMin) continue;
-    while (node.leads_for_its_set || node.busy_with(0) > kCalm) {
+    if (node.work < kWorkMin && !node.lags) continue;
+    while (node.leads_for_its_set || node.lags || node.busy_with(0) > kCalm) {
       const std::optional<consensus::GroupId> id = shed_one(address);
       if (!id) break;
       moves[id->table][id->index] = groups_.at(*id).replicas;
@@ -162,11 +165,11 @@ std::vector<Relocate> Forecast::relieve() {
 }
 
 void Loads::hear(const Address& node, Load load, Instant now) {
-  auto& lately = lately_busy_[node];
+  std::deque<Sample>& lately = lately_[node];
   // What came before a silence says nothing of now.
-  if (!lately.empty() && now - lately.back().first > kBusyTimeMin) lately.clear();
-  lately.emplace_back(now, load.busy_permille / 1e3);
-  while (lately.size() > 1 && now - lately[1].first >= kBusyTimeMin) lately.pop_front();
+  if (!lately.empty() && now - lately.back().at > kBusyTimeMin) lately.clear();
+  lately.push_back({now, load.busy_permille / 1e3, load.lags});
+  while (lately.size() > 1 && now - lately[1].at >= kBusyTimeMin) lately.pop_front();
   reports_[node] = {now, std::move(load)};
 }
 
@@ -244,21 +247,27 @@ Forecast Loads::forecast(const State& state, Instant now) const {
     if (report == reports_.end() || !is_fresh(report->second.first) || unsettled.contains(address) ||
         def == nullptr || def->state != NodeState::kActive)
       continue;
-    const auto& lately = lately_busy_.at(address);
-    const auto busy_lately = lately | std::views::values;
+    const std::deque<Sample>& lately = lately_.at(address);
+    const auto busy_lately = lately | std::views::transform(&Sample::busy);
     const double latest = busy_lately.back();
     const bool leads_for_its_set = node.led > 2 * node.followed && !moved.contains(address);
     const bool leads_too_much = node.led > std::max(kGatheredWorkMax, 2 * node.followed);
-    const bool stays_busy = least_busy(lately, kBusyTimeMin, now) > kBusy;
-    const bool is_full_heir = heirs.contains(address) && least_busy(lately, kHeirFullTimeMin, now) > kFull;
+    const bool stays_busy = least(lately, &Sample::busy, kBusyTimeMin, now) > kBusy;
+    const bool is_full_heir =
+        heirs.contains(address) && least(lately, &Sample::busy, kHeirFullTimeMin, now) > kFull;
     const double mean = std::accumulate(busy_lately.begin(), busy_lately.end(), 0.0) / std::ssize(lately);
-    const double busy = leads_for_its_set || is_full_heir ? latest : mean;
+    node.lags = least(lately, &Sample::lags, kLagTimeMin, now);
+    node.delays_finals = node.lags && report->second.second.finals_are_late;
+    // One that has only begun to lag is given nothing more.
+    const double busy =
+        std::max(leads_for_its_set || is_full_heir ? latest : mean, lately.back().lags ? 1.0 : 0);
     node.leads_for_its_set = leads_for_its_set;
     node.is_mere_follower = node.led == 0 && !moved.contains(address);
     node.busy_at_best = std::ranges::min(busy_lately);
     node.busy_at_worst = std::ranges::max(busy_lately);
     node.only_leads_too_much = leads_too_much && busy <= kBusy;
-    node.needs_relief = leads_too_much || stays_busy || is_full_heir || (leads_for_its_set && latest > kBusy);
+    node.needs_relief =
+        node.lags || leads_too_much || stays_busy || is_full_heir || (leads_for_its_set && latest > kBusy);
     node.busy_per_work = std::max(busy, leads_too_much ? 1.1 * kBusy : 0) / node.work;
   }
   forecast.spread_sets_together(state);

@@ -7,8 +7,10 @@
 // failover has filled it. They return to where placement.h wants them only if that node would then be half as
 // busy.
 //
+// A node that keeps lagging counts as full, however idle its processors are, and however little it leads.
+//
 // A new merger lags for many seconds, and all finals wait for it. So partitions leave a merger, and the
-// merger itself moves only if its node stays full when it leads none.
+// merger itself moves only if its node stays full when it leads none, or lags while its finals are late.
 #pragma once
 
 #include <deque>
@@ -40,6 +42,8 @@ class Forecast {
     bool leads_for_its_set = false;
     bool is_mere_follower = false;  // It leads nothing, and has not handed anything over lately.
     bool needs_relief = false;
+    bool lags = false;
+    bool delays_finals = false;
     bool only_leads_too_much = false;  // It counts as busy for the sake of a failover alone.
 
     double busy_with(double more_work) const {
@@ -73,6 +77,12 @@ class Loads {
   Forecast forecast(const State& state, Instant now) const;
 
  private:
+  struct Sample {
+    Instant at;
+    double busy = 0;
+    bool lags = false;
+  };
+
   struct LastMove {
     Instant at;
     Why why = Why::kPlacement;
@@ -80,7 +90,7 @@ class Loads {
   };
 
   std::map<Address, std::pair<Instant, Load>> reports_;
-  std::map<Address, std::deque<std::pair<Instant, double>>> lately_busy_;  // Oldest first.
+  std::map<Address, std::deque<Sample>> lately_;  // Oldest first.
   std::map<consensus::GroupId, LastMove> last_moves_;
   std::map<Address, Instant>
       held_until_;  // When leadership may return, for the nodes that load has moved it among.

@@ -61,6 +61,8 @@ class LoadsTest : public testing::Test {
         if (table.partitions[id].front() == node.address)
           load.led[{table.id, id}] = static_cast<uint64_t>(taken * bytes_of_partition);
       }
+      load.lags = lagging.contains(node.address);
+      load.finals_are_late = finals_are_late;
       if (node.address != silent) loads.hear(node.address, load, now);
     }
   }
@@ -73,6 +75,8 @@ class LoadsTest : public testing::Test {
   std::map<Address, double> slowness{{"a", 1}, {"b", 1}, {"c", 1}};
   double cost_of_following = 0.12;
   Address silent;
+  std::set<Address> lagging;
+  bool finals_are_late = false;
   // In what one sound node can lead.
   double offered = 10;
   double taken = 0;
@@ -97,6 +101,39 @@ TEST_F(LoadsTest, LeadershipLeavesASlowNodeOnceAndReturnsWhenThereIsRoom) {
   run_for(1h);
   EXPECT_EQ(leads("b"), 2);
   EXPECT_EQ(moves, 4);
+}
+
+TEST_F(LoadsTest, AnIdleNodeThatLagsLosesItsPartitionsAndItsMergerOnlyIfFinalsAreLate) {
+  offered = 0.1;
+  bytes_of_partition = 1e6;
+  table.shards = {{.replicas = table.partitions[0], .home = 0}};
+  const Address slow = table.partitions[0].front();
+  finals_are_late = true;
+  run_for(1min);
+  EXPECT_EQ(moves, 0);
+  EXPECT_EQ(table.shards[0].replicas.front(), slow);
+
+  finals_are_late = false;
+  lagging = {slow};
+  run_for(5s);
+  EXPECT_EQ(moves, 0);
+  run_for(5s);
+  EXPECT_EQ(leads(slow), 0);
+  run_for(1h);
+  EXPECT_EQ(moves, 2);
+  EXPECT_EQ(table.shards[0].replicas.front(), slow);
+
+  finals_are_late = true;
+  run_for(10s);
+  EXPECT_NE(table.shards[0].replicas.front(), slow);
+}
+
+TEST_F(LoadsTest, NodesThatAllLagKeepWhatTheyLead) {
+  offered = 0.1;
+  lagging = {"a", "b", "c"};
+  finals_are_late = true;
+  run_for(1h);
+  EXPECT_EQ(moves, 0);
 }
 
 // Node "c" is lost, and each of the others takes over one of its partitions.

@@ -58,6 +58,7 @@ class Raft {
   // The membership in force, which may not be committed yet.
   const Membership& members() const;
   bool has_majority() const;
+  LogIndex leader_commit() const { return leader_commit_; }
   // Every member has synced the log through here.
   LogIndex replicated() const { return leadership_ ? leadership_->replicated() : replicated_; }
   Lineage lineage() const { return options_.node_lineage + log_.ballot().lapse; }

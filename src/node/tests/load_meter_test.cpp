@@ -18,7 +18,11 @@ class LoadMeterTest : public testing::Test {
       totals.views += views;
       totals.records_saved += 1000;
       totals.records_scanned += 1000 * scans_of_a_record;
-      totals.applied_bytes[kGroup] += 100 * loop.count();
+      LoadMeter::Replica& replica = totals.replicas[kGroup];
+      replica.applied_bytes += 100 * loop.count();
+      replica.due += 30;
+      replica.applied = std::max(replica.applied, replica.due - std::min(replica.due, entries_behind));
+      totals.overslept += overslept;
       reading = meter.update(totals, 1s);
     }
     return reading;
@@ -26,6 +30,8 @@ class LoadMeterTest : public testing::Test {
 
   LoadMeter meter{2};
   LoadMeter::Totals totals;
+  consensus::LogIndex entries_behind = 3;  // Of 30 a second.
+  Duration overslept = 5ms;
 };
 
 TEST_F(LoadMeterTest, ViewsMakeALeaderBusyWhileItCouldStillTakeOverFromAnother) {
@@ -36,6 +42,25 @@ TEST_F(LoadMeterTest, ViewsMakeALeaderBusyWhileItCouldStillTakeOverFromAnother) 
 TEST_F(LoadMeterTest, CatchingUpIsNoLoad) {
   const double usual = run_for(1min, 200ms, 200ms, 1).busy;
   for (int second = 0; second < 60; ++second) EXPECT_NEAR(run_for(1s, 200ms, 1800ms, 9).busy, usual, 0.01);
+}
+
+TEST_F(LoadMeterTest, ANodeThatSeldomRunsLagsThoughItLooksIdle) {
+  EXPECT_FALSE(run_for(1min, 50ms, 10ms, 1).lags);
+  overslept = 800ms;
+  const LoadMeter::Reading reading = run_for(10s, 50ms, 10ms, 1);
+  EXPECT_LT(reading.busy, 0.1);
+  EXPECT_TRUE(reading.lags);
+  overslept = 5ms;
+  EXPECT_FALSE(run_for(3s, 50ms, 10ms, 1).lags);
+}
+
+TEST_F(LoadMeterTest, ANodeWhoseEntriesTakeLongLags) {
+  entries_behind = 20;
+  EXPECT_FALSE(run_for(1min, 50ms, 10ms, 1).lags);
+  entries_behind = 70;
+  EXPECT_TRUE(run_for(10s, 50ms, 10ms, 1).lags);
+  entries_behind = 3;
+  EXPECT_FALSE(run_for(3s, 50ms, 10ms, 1).lags);
 }
 
 TEST_F(LoadMeterTest, ASaturatedLoopShowsAtOnce) {

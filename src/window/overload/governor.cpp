@@ -32,6 +32,11 @@ Task<> Governor::run() {
     auto& costs = context_.costs->by_table;
     std::vector<Triage::Load> loads;
     for (const auto& [id, sets] : costs) measure(id, now - last, loads);
+    // One that is behind alone is dear or slow, and would be so on any node.
+    const auto is_running = [](const Triage::Load& load) { return !load.is_suspended; };
+    if (2 * std::ranges::count(loads, true, &Triage::Load::is_behind) >
+        std::ranges::count_if(loads, is_running))
+      context_.runtime.metrics()["window_sets_behind_micros_total"] += (now - last) / 1us;
     last = now;
     std::erase_if(costs, [](const auto& table) { return table.second.empty(); });
     std::erase_if(tables_, [&](const auto& table) { return !costs.contains(table.first); });
