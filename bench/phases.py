@@ -28,6 +28,7 @@ PHASES = {
     "merged": "Mergers have published",
     "combined": "Subscribers' nodes have the finals",
     "sent": "They have made the last of their JSON",
+    "read_again": "They have read the last that was not passed on to them",
 }
 
 

@@ -33,6 +33,7 @@ struct Options {
   std::optional<int64_t> start_at;
   std::string csv_file;
   std::string metrics_file;
+  double finals_within_seconds = 5;
   bool json = false;
   ClientOptions client{.cluster = {}};
   SiteOptions site;
@@ -163,8 +164,11 @@ int bench(Options options) {
   for (const auto& [name, value] : results.metrics) metrics += fmt::format("{} {}\n", name, value);
   write_file(options.metrics_file, metrics);
   fmt::print(stderr, "{}", findings_text(results));
+  const double latest_seconds = results.finals_from_watermark.summarize().max_ms / 1000;
+  const bool is_late = latest_seconds > options.finals_within_seconds;
+  if (is_late) fmt::print(stderr, "LATE: a final came {:.1f} s after the watermark\n", latest_seconds);
   print_figures(options, site, results);
-  return results.right() ? 0 : 1;
+  return results.right() && !is_late ? 0 : 1;
 }
 
 void add_load_options(CLI::App& app, Options& options) {
@@ -319,6 +323,9 @@ const Command kCommand(
              "--sample-every", options->sample_every,
              "Compare the rows of one window in this many; by default of all in 5 minutes of event time")
           ->check(CLI::PositiveNumber);
+      app.add_option("--finals-within", options->finals_within_seconds,
+                     "Fail the run if a final comes more seconds than this after the watermark")
+          ->check(CLI::NonNegativeNumber);
       app.add_option("--check-views", options->run.check_views,
                      "Compute one view in this many again, which shortens the check of a large run")
           ->check(CLI::PositiveNumber);

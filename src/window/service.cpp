@@ -92,10 +92,19 @@ ViewStatus status_of(ViewPtr view, std::span<const Described> shards) {
 void add_reading(ViewStatus& status, const ReadingCost& cost) {
   status.processor_time += cost.processor_time;
   status.memory_bytes += cost.memory_bytes;
+  if (status.finals_behind) status.finals_behind = std::max(*status.finals_behind, cost.finals_behind);
   if (status.pane_set != "none" && status.suspended_for != "memory") return;
   status.finals_behind = cost.finals_behind;
   if (cost.final_through < kEndOfTime)
     status.final_through = cost.final_through - window_of(status.view->plan).lag();
+}
+
+// The most that any of a table's subscribers wait for a final. They may wait though every merger is on time.
+Task<Duration> subscribers_behind(partition::Router& router, partition::TableId table) {
+  Duration most{};
+  const ReadingCosts costs = (co_await Readers::list_costs(router, table)).value_or(ReadingCosts());
+  for (const ReadingCost& cost : std::views::values(costs)) most = std::max(most, cost.finals_behind);
+  co_return most;
 }
 
 // A view without panes is no further than the windows that it is made from, or that are made for it.
@@ -122,6 +131,9 @@ Task<ViewsHealth> health_of_views(partition::Router& router, partition::TablePtr
   for (const Described& shard : co_await describe_shards(router, std::vector{std::move(table)})) {
     if (!shard.answer) continue;
     health.finals_behind = std::max(health.finals_behind, shard.answer->finals_behind);
+    if (shard.shard.index == 0)
+      health.finals_behind =
+          std::max(health.finals_behind, co_await subscribers_behind(router, shard.table->id));
     health.drops_revisions |= shard.answer->drops_revisions;
     for (const auto& [view, standing] : shard.answer->views) {
       if (!standing.suspended_for.empty())
@@ -138,7 +150,7 @@ class Service::Impl {
       : views(catalog, router.runtime(), std::move(disowns)),
         context(catalog, views, partitions, router, tuning),
         pane_server(context),
-        shards(context),
+        shards(context, [this] { return context.readers ? context.readers->finals_behind() : Duration(); }),
         governor(context),
         channels(context),
         backlog(context.runtime, context.tuning),
@@ -286,7 +298,7 @@ Task<std::vector<ViewStatus>> Service::status() {
   }
   co_await for_each_index(impl_->context.runtime, reading.size(), reading.size(), [&](size_t i) -> Task<> {
     auto& [table, costs] = *std::next(reading.begin(), i);
-    costs = co_await Readers::of(impl_->context).list_costs(table);
+    costs = co_await Readers::list_costs(impl_->context.router, table);
   });
   std::vector<ViewStatus> by_name;
   for (const auto& [name, view] : state->views) {
@@ -307,7 +319,10 @@ Task<std::vector<ShardStatus>> Service::shards() {
   const std::shared_ptr<const catalog::State> state = impl_->context.catalog.state();
   std::vector<ShardStatus> all;
   for (const auto& [table, shard, described] : co_await describe_shards(impl_->context, *state)) {
-    const DescribeShard::Answer answer = described.value_or(DescribeShard::Answer());
+    DescribeShard::Answer answer = described.value_or(DescribeShard::Answer());
+    if (described && shard.index == 0)
+      answer.finals_behind =
+          std::max(answer.finals_behind, co_await subscribers_behind(impl_->context.router, table->id));
     std::vector<Address> followers = table->shards[shard.index].replicas;
     std::erase(followers, answer.merger);
     all.push_back({table->id,

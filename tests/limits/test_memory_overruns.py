@@ -239,6 +239,7 @@ def test_a_final_of_as_many_rows_as_release_0_3_0_gave(small: Cluster, rows: int
 @pytest.mark.slow
 def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:
     load = "bench grid --seed 1 --meters 5000000 --speed 2 --seconds 45 --queries 1 --analysts 0 --meter-view"
+    load += " --finals-within 600"
     with subprocess.Popen([PROGRAM, *load.split(), "--cluster", small.addresses],
                           stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as bench:
         try:

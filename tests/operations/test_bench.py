@@ -14,6 +14,8 @@ from harness.cluster import PROGRAM, Cluster, Port, eventually, millrace
 # 100 s of event time in 4 s.
 SMALL = ["--meters", "20000", "--feeds", "4", "--queries", "60", "--seconds", "4", "--speed", "25",
          "--nodes", "3"]
+# These runs share their processors, so they judge only the answers.
+UNTIMED = ["--finals-within", "600"]
 
 
 def run(*arguments: Any) -> str:
@@ -27,7 +29,8 @@ def run_with_own_nodes(*arguments: Any) -> str:
 
 
 def bench(*arguments: Any) -> dict[str, Any]:
-    figures: dict[str, Any] = json.loads(run_with_own_nodes("bench", *arguments, "--json").splitlines()[-1])
+    output = run_with_own_nodes("bench", *arguments, *UNTIMED, "--json")
+    figures: dict[str, Any] = json.loads(output.splitlines()[-1])
     assert figures["windows_checked"] > 0 and figures["windows_wrong"] == 0
     return figures
 
@@ -76,6 +79,14 @@ def test_bench_is_right_when_a_node_is_hurt(tmp_path: Path, fault: str, seconds:
     figures = bench("grid", *SMALL, "--data", tmp_path, f"--{fault}-node-at", 2, "--restart-after", seconds,
                     "--pause-merges-at", 1, "--pause-merges-seconds", 2)
     assert figures["subscriber_resumptions"] > 0
+
+
+def test_bench_fails_a_run_whose_finals_are_right_but_late(cluster: Cluster) -> None:
+    done = millrace("bench", "grid", "--meters", 20000, "--feeds", 4, "--queries", 60, "--seconds", 8,
+                    "--speed", 25, "--cluster", cluster.addresses, "--finals-within", 0, "--json",
+                    check=False)
+    assert json.loads(done.stdout.splitlines()[-1])["right"]
+    assert done.returncode == 1 and "LATE: a final came" in done.stderr
 
 
 def test_a_share_that_crashes_says_where_and_the_other_names_its_feeds(cluster: Cluster,

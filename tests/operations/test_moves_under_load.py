@@ -26,7 +26,7 @@ def test_nodes_join_and_leave_under_load(make_cluster: Callable[..., Cluster], t
 
     with ThreadPoolExecutor() as pool:
         bench = pool.submit(cluster.run, "bench", "grid", "--json", "--meters", METERS, "--speed", 5,
-                            "--seconds", 30, "--queries", 60, *login)
+                            "--seconds", 30, "--queries", 60, "--finals-within", 600, *login)
         eventually(lambda: bench.done() or "behind the clock" in status())
         newcomer = cluster.add_node()
         eventually(lambda: newcomer.address in status())

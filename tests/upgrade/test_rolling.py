@@ -39,7 +39,7 @@ def test_finals_stay_right_on_the_way_there_and_back_and_there_again(cluster: Cl
     with ThreadPoolExecutor() as pool:
         def load(seed: int) -> subprocess.CompletedProcess[str]:
             return cluster.run("bench", "grid", "--json", "--meters", 20_000, "--speed", 5, "--seconds", 20,
-                               "--queries", 30, "--seed", seed)
+                               "--queries", 30, "--seed", seed, "--finals-within", 600)
 
         runs = [pool.submit(load, 0)]
 

@@ -15,7 +15,8 @@ constexpr Duration kReviewEvery = 5s;
 
 }  // namespace
 
-ShardHost::ShardHost(const Context& context) : context_(context) {
+ShardHost::ShardHost(const Context& context, std::function<Duration()> subscribers_behind)
+    : context_(context), subscribers_behind_(std::move(subscribers_behind)) {
   const auto to_merger = [this](const Caller& caller, auto request) {
     return answer(caller.address, std::move(request));
   };
@@ -71,7 +72,7 @@ void ShardHost::follow_catalog() {
 
 Task<> ShardHost::report_progress() {
   for (;; co_await sleep(context_.runtime, 1s)) {
-    Duration most{};
+    Duration most = subscribers_behind_();
     for (const auto& [key, replica] : replicas_) {
       const std::shared_ptr<ShardLeader> shard_leader =
           replica->shard_leader({key.second, replica->shard_count()});

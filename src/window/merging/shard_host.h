@@ -8,7 +8,8 @@ namespace millrace::window {
 
 class ShardHost {
  public:
-  explicit ShardHost(const Context& context);
+  // `subscribers_behind` is for the node's metric of late finals.
+  ShardHost(const Context& context, std::function<Duration()> subscribers_behind);
   ~ShardHost();
 
   // For a request to a merger. Any node that is not the one says whom to ask instead.
@@ -44,6 +45,7 @@ class ShardHost {
   Task<CopyPanes::Reply> answer_copy(CopyPanes request) const;
 
   const Context& context_;
+  std::function<Duration()> subscribers_behind_;
   std::map<std::pair<partition::TableId, uint32_t>, std::shared_ptr<ShardReplica>> replicas_;
   std::vector<std::shared_ptr<void>> handlers_;
   TaskScope tasks_;

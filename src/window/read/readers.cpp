@@ -112,7 +112,9 @@ Task<> Readers::keep_reporting() {
         if (seal >= next_end)
           std::tie(cost.final_through, cost.finals_behind) = std::pair(use->final_through, seal - next_end);
       }
-      if (cost.processor_time > 0us || cost.memory_bytes > 0 || cost.final_through < kEndOfTime)
+      cost.finals_behind = std::max(cost.finals_behind, use->sending_behind);
+      if (cost.processor_time > 0us || cost.memory_bytes > 0 || cost.final_through < kEndOfTime ||
+          cost.finals_behind > 0us)
         by_table[table][id] = cost;
     }
     std::erase_if(uses_, [](const auto& use) { return use.second.use_count() == 1; });
@@ -127,10 +129,17 @@ Task<> Readers::keep_reporting() {
   }
 }
 
-Task<std::optional<ReadingCosts>> Readers::list_costs(partition::TableId table) const {
+Duration Readers::finals_behind() const {
+  Duration most{};
+  for (const std::shared_ptr<Use>& use : std::views::values(uses_))
+    most = std::max(most, use->sending_behind);
+  return most;
+}
+
+Task<std::optional<ReadingCosts>> Readers::list_costs(partition::Router& router, partition::TableId table) {
   if (!has_layout_8()) co_return std::nullopt;
   try {
-    co_return co_await ask_first_merger(context_.router, ListReadingCosts{table});
+    co_return co_await ask_first_merger(router, ListReadingCosts{table});
   } catch (const Error& error) {
     spdlog::debug("the costs of reading views cannot be listed: {}", error.message());
   }

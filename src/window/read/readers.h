@@ -11,10 +11,9 @@ namespace millrace::window {
 struct ReadingCost {
   Duration processor_time{};  // Theirs, and that of the leaders' scans for them.
   uint64_t memory_bytes = 0;
-  // While subscribers wait for finals that their node computes: how far it has come, and how late the next
-  // is.
+  // While subscribers wait for finals that their node computes: how far it has come.
   Timestamp final_through = kEndOfTime;
-  Duration finals_behind{};
+  Duration finals_behind{};  // How late the next is that subscribers wait for, whoever computes it.
 };
 
 using ReadingCosts = std::map<ViewId, ReadingCost>;
@@ -45,6 +44,7 @@ class Readers {
     size_t memory_bytes = 0;
     size_t awaiting_finals = 0;  // Subscribers.
     Timestamp final_through = kBeginningOfTime;
+    Duration sending_behind{};  // How late the next final is for the subscriber that has come furthest.
   };
 
   // The memory of one recomputation. Hundreds are under way while they share scans, so those that have joined
@@ -85,7 +85,9 @@ class Readers {
   // An equal part of the crowd's budget.
   size_t share_bytes() const { return budget_bytes() / std::max<size_t>(crowd_size_, 1); }
   // Of the whole cluster, since the table's first shard last changed its merger. Nothing if that is missing.
-  Task<std::optional<ReadingCosts>> list_costs(partition::TableId table) const;
+  static Task<std::optional<ReadingCosts>> list_costs(partition::Router& router, partition::TableId table);
+  // The most that this node's subscribers wait for a final.
+  Duration finals_behind() const;
 
  private:
   // What a merger has been told.

@@ -10,6 +10,8 @@
 namespace millrace::window {
 namespace {
 
+// Every final is on its way for a moment, which is not worth a report.
+constexpr Duration kLatenessMin = 1s;
 constexpr Duration kHeartbeat = 1500ms;
 // Revisions that this node computes by itself leave most of its time to other work.
 constexpr int kRestPerRevision = 2;
@@ -54,6 +56,7 @@ Channel::Channel(const Context& context, SharedView view, std::shared_ptr<ShardC
   Timestamp before = closed_through(view_->windows, std::max(closed - 1us, kBeginningOfTime));
   // Whoever asks for earlier windows does not make the view late.
   use_->final_through = std::max(use_->final_through, before);
+  began_after_ = before;
   if (cursor && marks.restatements.losses_after(cursor->restated).empty() &&
       cursor->through >= before - kResumedSpanMax)
     before = std::min(before, cursor->through);
@@ -74,6 +77,7 @@ std::shared_ptr<Channel> Channel::join(std::shared_ptr<Channel> channel, Emit em
   const auto leave = [channel, emit, entry] {
     channel->places_.erase(entry);
     --channel->subscribers_[emit];
+    if (channel->places_.empty()) channel->use_->sending_behind = {};
     channel->note_audience();
   };
   return {on_release(leave), channel.get()};
@@ -102,6 +106,20 @@ Task<> Channel::follow_clock() {
   }
 }
 
+// It goes by the subscriber that has come furthest, so one that reads slowly, or has asked for earlier
+// windows, does not make the view late for the others.
+Duration Channel::sending_behind() const {
+  std::optional<Timestamp> sent;
+  for (const Place& place : places_) {
+    if (const Timestamp through = place(); through < kEndOfTime)
+      sent = std::max(sent, std::optional(through));
+  }
+  const Timestamp furthest = std::max(began_after_, sent.value_or(result_log().through()));
+  if (places_.empty() || furthest == kBeginningOfTime || marks().seal() == kBeginningOfTime) return {};
+  const Duration behind = marks().seal() - view_->windows.first_ending_after(furthest).end;
+  return behind >= kLatenessMin ? behind : Duration();
+}
+
 void Channel::tick() {
   const Instant now = context_.runtime.now();
   delivered_ = result_log().through();
@@ -111,6 +129,7 @@ void Channel::tick() {
       delivered_ = std::min(delivered_, through);
   }
   note_audience();
+  use_->sending_behind = sending_behind();
   std::erase_if(pages_, [](const auto& pages) { return pages.second.expired(); });
   std::erase_if(renderers_, [](const auto& renderer) { return renderer.second.expired(); });
   for (const auto& [key, renderer] : renderers_) renderer.lock()->tick();

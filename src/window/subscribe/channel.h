@@ -48,6 +48,7 @@ class Channel {
 
  private:
   void note_audience();
+  Duration sending_behind() const;
   Task<> fetch_revisions();
   Task<> fetch_revision(SharedWindowVersion paged);
   Task<> follow_log();
@@ -65,7 +66,8 @@ class Channel {
   TouchedWindowFinder touched_windows_{context_, view_};
   std::map<Emit, int> subscribers_;
   std::list<Place> places_;
-  Timestamp delivered_;  // The earliest of those that counts, as of the last tick.
+  Timestamp began_after_;  // The end of the window before the newest that was closed then.
+  Timestamp delivered_;    // The earliest of those that counts, as of the last tick.
   std::map<const WindowVersion*, std::weak_ptr<SharedPages>> pages_;
   std::vector<std::pair<std::shared_ptr<History>, Instant>> histories_;  // With when each was last in use.
   std::map<std::pair<std::string, std::optional<expr::Expr>>, std::weak_ptr<Renderer>> renderers_;

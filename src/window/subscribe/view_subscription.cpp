@@ -352,7 +352,10 @@ Task<> ViewSubscription::send_history(Timestamp through) {
   HistoryWalk walk{
       cursor.through, through, {std::max(cursor.restated, cursor.restating), sender_.sends_rows()}};
   changes_->note_read(through);
-  walk.send = [this](SharedWindowVersion final) { return send_final(std::move(final), Priority::kScan); };
+  walk.send = [this](SharedWindowVersion final) {
+    log_milestone("read_again", final->result.window.end);
+    return send_final(std::move(final), Priority::kScan);
+  };
   walk.on_retired = [this, retained_from = sender_.retained_from()](TimeRange last) -> Task<> {
     if (last.begin < retained_from) co_return;
     throw Error(kRetired, "retention has removed windows of view \"{}\" that the subscriber has not had",
