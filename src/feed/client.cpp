@@ -55,8 +55,8 @@ Request::Request(std::shared_ptr<ProgressReporter> reporter, partition::TablePtr
     : reporter_(std::move(reporter)),
       table_(std::move(table)),
       sender_(reporter_->router(), table_, terms),
-      number_(purpose == Purpose::kResend ? std::nullopt : std::optional(reporter_->begin(terms.arrived_at))),
       is_of_node_(terms.authorise != nullptr) {
+  if (purpose != Purpose::kResend) number_ = reporter_->begin(terms.arrived_at, purpose);
   if (number_ && terms.has_cluster_times) reporter_->note_cluster_times(*number_);
 }
 
@@ -76,6 +76,8 @@ std::shared_ptr<void> Request::expect(const Batch& records) {
 }
 
 std::shared_ptr<void> Request::expect(TimeRange times) {
+  if (tell_of_edits_ && times.begin < times.end && !table_->options.allowed_lateness)
+    tell_of_edits_(times.end);
   return number_ ? reporter_->expect(*number_, times) : nullptr;
 }
 

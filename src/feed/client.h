@@ -38,6 +38,9 @@ enum class Purpose : uint8_t {
   // The records have been sent before. The request neither opens its feed, holds the watermark nor moves any
   // progress. Its records are judged as any others, so one that is new after all is saved, unless it is late.
   kResend,
+  // The request is unnamed and holds the watermark, but brings no record: it is an UPDATE or a DELETE, or a
+  // transaction's own. So the table may be idle meanwhile, and no feed's silence grows by it.
+  kHold,
 };
 
 // Throws if a resend may not end with `progress`.
@@ -153,6 +156,8 @@ class Request {
   Timestamp earliest_change_ = kEndOfTime;
   // Tells its transaction, if that is still open, where in time a write is.
   std::function<void(const partition::TimeSample&)> tell_transaction_;
+  // Likewise, the time before which it changes records.
+  std::function<void(Timestamp)> tell_of_edits_;
   bool is_stream_ = false;
   size_t writes_unfinished_ = 0;  // Those that threw or were cancelled stay counted.
 };

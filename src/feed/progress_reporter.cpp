@@ -52,11 +52,12 @@ ProgressReporter::ProgressReporter(partition::Router& router, partition::TableId
       next_{.feed = std::move(feed), .sender = runtime_.random()},
       wanted_(runtime_) {}
 
-uint64_t ProgressReporter::begin(std::optional<Instant> arrived_at) {
+uint64_t ProgressReporter::begin(std::optional<Instant> arrived_at, Purpose purpose) {
   const Instant arrival = arrived_at.value_or(runtime_.now());
   if (accounts_.empty()) follows_another_ = runtime_.now() < idle_since_ + kBusyGap;
-  accounts_[++last_number_] = {.began_at = runtime_.now(), .began_after = watched_};
-  next_.opens = true;
+  const bool delivers = purpose == Purpose::kDeliver;
+  accounts_[++last_number_] = {.began_at = runtime_.now(), .delivers = delivers, .began_after = watched_};
+  next_.opens |= delivers;
   last_began_at_ = std::max(last_began_at_, runtime_.now() - arrival < kDelayMax ? runtime_.now() : arrival);
   wake();
   return last_number_;
@@ -204,7 +205,7 @@ std::pair<Future<bool>, Future<Result<>>> ProgressReporter::end(uint64_t request
   accounts_.at(request).progress = progress;
   accounts_.at(request).counts = counts;
   accounts_.at(request).heard = heard;
-  next_.active = true;
+  next_.active |= accounts_.at(request).delivers;
   idle_since_ = runtime_.now();
   release_finished();
   return {counts, heard};
@@ -409,6 +410,8 @@ void ProgressReporter::describe_requests(FeedReport& report) {
       report.typical[number] = span->end - 1us;
     } else if (!account.typical.empty() && !account.is_passed) {
       report.typical[number] = account.typical.median();
+    } else if (account.edits_before < kEndOfTime) {
+      report.typical[number] = account.edits_before - 1us;
     }
     // A stream that has not asked cannot wait, because its client has begun.
     const bool can_wait =

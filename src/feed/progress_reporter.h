@@ -19,7 +19,7 @@ class ProgressReporter {
   bool idle() const { return tasks_.size() == 0; }
 
   // Returns the new request's number.
-  uint64_t begin(std::optional<Instant> arrived_at);
+  uint64_t begin(std::optional<Instant> arrived_at, Purpose purpose);
   // These four are as in Request.
   void gather(uint64_t request, bool is_of_node);
   [[nodiscard]] std::shared_ptr<void> expect(uint64_t request, auto times) {
@@ -47,6 +47,8 @@ class ProgressReporter {
   void note_typical(uint64_t request, const partition::TimeSample& writes) {
     accounts_.at(request).typical.add(writes);
   }
+  // For a transaction: its edits are all before this. That stands in for those writes until it has any.
+  void note_edits(uint64_t request, Timestamp before) { accounts_.at(request).edits_before = before; }
   // Says that the request has input which it cannot send yet, so that its hold's timeout begins again.
   void renew_hold(uint64_t request) { accounts_.at(request).renewed_at = runtime_.now(); }
   Duration age_of(uint64_t request) const { return runtime_.now() - accounts_.at(request).began_at; }
@@ -72,6 +74,7 @@ class ProgressReporter {
  private:
   struct Account {
     Instant began_at;
+    bool delivers = true;  // See Purpose::kHold.
     // These two are readings of `watched_`.
     Duration began_after{};
     Duration wrote_after = began_after;
@@ -85,6 +88,7 @@ class ProgressReporter {
     bool is_for_client = false;        // A node is reading it from a client, which may use other nodes too.
     std::shared_ptr<Signal> gathered;  // While its writes wait for the rest of its input.
     partition::TimeSample typical;
+    Timestamp edits_before = kEndOfTime;
     bool has_begun = false;
     bool is_heard = false;               // By the clock. If that is out of reach, it begins all the same.
     std::optional<uint64_t> covered_by;  // The standing announcement under which it began.

@@ -42,7 +42,7 @@ void Transaction::Kept::weigh() {
 Transaction::Transaction(Client& client, partition::TablePtr table)
     : metrics_(client.router().runtime().metrics()),
       table_(std::move(table)),
-      hold_(client.begin(table_, "")) {
+      hold_(client.begin(table_, "", {}, Purpose::kHold)) {
   if (!table_->options.feed_timeout) return;
   timeout_ = client.router().runtime().after(*table_->options.feed_timeout, [this] {
     is_overdue_ = true;
@@ -61,9 +61,22 @@ void Transaction::note_begin(Request& request) {
   if (request.number_ && request.reporter_ == hold_.reporter_)
     request.reporter_->note_statement(*request.number_, is_first);
   request.tell_transaction_ = [handle = std::weak_ptr(handle_)](const partition::TimeSample& typical) {
-    const std::shared_ptr<Request*> hold = handle.lock();
-    if (hold && (*hold)->reporter_) (*hold)->reporter_->note_typical(*(*hold)->number_, typical);
+    if (const auto whole = handle.lock()) (*whole)->note_typical(typical);
   };
+  earlier_edits_before_ = std::max(earlier_edits_before_, edits_before_);
+  request.tell_of_edits_ = [handle = std::weak_ptr(handle_)](Timestamp before) {
+    if (const auto whole = handle.lock()) (*whole)->note_edits(before);
+  };
+}
+
+void Transaction::note_typical(const partition::TimeSample& writes) const {
+  if (hold_.reporter_) hold_.reporter_->note_typical(*hold_.number_, writes);
+}
+
+// A statement first tells what its condition leaves, and then what it has found.
+void Transaction::note_edits(Timestamp before) {
+  edits_before_ = before;
+  if (hold_.reporter_) hold_.reporter_->note_edits(*hold_.number_, std::max(earlier_edits_before_, before));
 }
 
 void Transaction::take_progress(Request& request) {

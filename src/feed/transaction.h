@@ -43,15 +43,21 @@ class Transaction {
 
   bool always_counts() const { return !table_->options.allowed_lateness; }
   void report_later();
+  void note_typical(const partition::TimeSample& writes) const;
+  void note_edits(Timestamp before);
 
   Metrics& metrics_;
   partition::TablePtr table_;
   Request hold_;
   std::map<std::string, std::pair<std::shared_ptr<ProgressReporter>, Kept>> feeds_;
+  // Its edits are all before these: those of its latest statement that has any, and those of the earlier
+  // ones.
+  Timestamp edits_before_ = kBeginningOfTime;
+  Timestamp earlier_edits_before_ = kBeginningOfTime;
   bool is_overdue_ = false;
   bool has_had_request_ = false;
   Timer timeout_;
-  std::shared_ptr<Request*> handle_ = std::make_shared<Request*>(&hold_);  // A request may outlast it.
+  std::shared_ptr<Transaction*> handle_ = std::make_shared<Transaction*>(this);  // A request may outlast it.
 };
 
 }  // namespace millrace::feed

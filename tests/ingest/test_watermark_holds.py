@@ -705,12 +705,38 @@ def test_overlapping_loads_of_one_path_have_a_feed_each(shared_cluster: Cluster,
     assert [state for _, state in feeds(meters)] == ["closed"] * 2
 
 
-@known_issue("edits-deliver: an UPDATE or DELETE counts as a delivery, even if it changes no row")
-def test_a_delete_of_no_row_does_not_keep_a_table_from_being_idle(shared_cluster: Cluster) -> None:
+@pytest.mark.parametrize("job", ["DELETE FROM {} WHERE meter = -1", "UPDATE {} SET kw = kw + 1",
+                                 "BEGIN; DELETE FROM {} WHERE meter = -1; COMMIT"])
+def test_edits_do_not_keep_a_table_from_being_idle(shared_cluster: Cluster, job: str) -> None:
     meters = Meters(shared_cluster[0])
-    meters.node.sql(f"ALTER TABLE {meters.table} SET (idle_advance = '6 seconds')")
-    meters.save(feed="north", progress=at(10))
-    meters.await_watermark(at(10))
-    delete = f"DELETE FROM {meters.table} WHERE meter = -1"
+    meters.save(reading(1, 5), feed="north", progress=at(10))
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (idle_advance = '3 seconds')")
+    with meters.node.connect() as connection:
+        edit = job.format(meters.table).encode()
+        eventually(lambda: connection.execute(edit) and str(meters.watermark()) > at(10), 20)
+
+
+def test_nor_do_they_run_down_the_timeout_of_feeds_that_are_all_silent(shared_cluster: Cluster) -> None:
+    meters, control = (Meters(shared_cluster[0], ", feed_timeout = '2 seconds'") for _ in range(2))
+    for table in meters, control:
+        table.save(feed="north", progress=at(10))
+    numbers = itertools.count()
+
+    def has_timed_out_beside_inserts() -> bool:
+        meters.node.sql(f"DELETE FROM {meters.table} WHERE meter = -1")
+        control.save(reading(next(numbers), 15))
+        return ("north", "silent") in feeds(control)
+
+    eventually(has_timed_out_beside_inserts)
+    control.save(feed="north", progress=at(20))
+    eventually(has_timed_out_beside_inserts)
+    assert feeds(meters) == [("north", "open")]
+
+
+@known_issue("hold-1: a named feed that opens a new table counts as having kept up")
+def test_a_named_load_of_a_new_table_holds_no_live_final(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    meters.save(*(reading(meter, 10) for meter in range(20)), feed="archive")
+    meters.save(feed="north", progress="now")
     with where_it_shows():
-        eventually(lambda: meters.node.sql(delete) or meters.watermark() != at(10), 10)
+        eventually(lambda: str(meters.watermark()) > at(500), 3)

@@ -3,6 +3,8 @@
 
 #include "column/kernels.h"
 #include "expr/evaluator.h"
+#include "expr/rewrite.h"
+#include "expr/steadiness.h"
 #include "partition/replica/find_records.h"
 #include "query/bind/change.h"
 #include "query/command/reference_table.h"
@@ -29,6 +31,30 @@ Task<uint64_t> change_rows(SessionState& session, const Environment& environment
   co_return count;
 }
 
+// A time from which `term` is false, if it puts a limit on a rounded or shifted `time`, as in
+// time::date < '2020-01-01'. Such a value rises with the time, except where a zone's clocks are set back.
+Timestamp end_of_limit(const Expr& term, const Expr& time) {
+  constexpr Duration kSetBackMax = 2h;
+  constexpr TimeRange kSearched{Timestamp(), Timestamp(24h * 365 * 1000)};
+  const bool is_limit = term.is_call("<") || term.is_call("<=") || term.is_call("=");
+  if (!is_limit || !term.args[1].is_constant()) return kEndOfTime;
+  const Expr limit = term.is_call("=") ? expr::call("<=", term.args) : term;
+  if (expr::witnesses_of_steadiness(limit, time).empty()) return kEndOfTime;
+  // A call that fails is not folded.
+  const auto is_false_at = [&](Timestamp at) {
+    return expr::rewrite(limit, [&](const Expr& node) {
+             return node == time ? std::optional(expr::constant(time.type, micros(at))) : std::nullopt;
+           }) == expr::boolean(false);
+  };
+  if (!is_false_at(kSearched.end)) return kEndOfTime;
+  TimeRange left = kSearched;
+  while (left.end - left.begin > 1min) {
+    const Timestamp middle = left.begin + (left.end - left.begin) / 2;
+    (is_false_at(middle) ? left.end : left.begin) = middle;
+  }
+  return left.end + kSetBackMax;
+}
+
 // The event times that the statement's own conditions leave.
 TimeRange times_chosen(const RecordChanges& changes, const partition::TableDef& table) {
   std::vector<Expr> terms;
@@ -36,7 +62,10 @@ TimeRange times_chosen(const RecordChanges& changes, const partition::TableDef& 
     if (const auto* filter = std::get_if<Filter>(&op))
       std::ranges::move(expr::conjuncts(filter->condition), std::back_inserter(terms));
   }
-  return take_time_range(terms, table.event_time);
+  TimeRange times = take_time_range(terms, table.event_time);
+  const Expr time = expr::column(table.event_time, table.schema[table.event_time].type);
+  for (const Expr& term : terms) times.end = std::clamp(end_of_limit(term, time), times.begin, times.end);
+  return times;
 }
 
 // As in PostgreSQL, a record that somebody changes meanwhile is judged again, by its new values.

@@ -16,8 +16,8 @@ using partition::Outcome;
 
 constexpr size_t kWritesInFlightMax = 8;
 
-feed::Purpose purpose_of(const SessionState& session) {
-  return session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver;
+feed::Purpose purpose_of(const SessionState& session, feed::Purpose usual) {
+  return session.settings.resends() ? feed::Purpose::kResend : usual;
 }
 
 // Null unless the statement is a part of one.
@@ -52,7 +52,7 @@ class StreamWriter : public Writer {
              .doubts_positions = target.may_be_stale,
              .has_cluster_times = target.gets_other_keys_again,
              .author = session.audit.author()},
-            purpose_of(session))),
+            purpose_of(session, feed::Purpose::kDeliver))),
         ended_one_(session.engine.runtime()) {
     request_.gather();
     if (feed::Transaction* whole = transaction()) whole->note_begin(request_);
@@ -299,8 +299,8 @@ Task<partition::TablePtr> ready_for_records(SessionState& session, partition::Ta
 
 Task<std::shared_ptr<feed::Request>> begin_edits(SessionState& session, partition::TablePtr table) {
   co_await hold_watermark(session, table);
-  auto request =
-      std::make_shared<feed::Request>(session.engine.feeds.begin(table, "", {}, purpose_of(session)));
+  auto request = std::make_shared<feed::Request>(
+      session.engine.feeds.begin(table, "", {}, purpose_of(session, feed::Purpose::kHold)));
   if (feed::Transaction* whole = transaction_on(session, table->id)) whole->note_begin(*request);
   co_return request;
 }
