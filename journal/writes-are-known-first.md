@@ -68,8 +68,7 @@ A steady feed that goes through a node now pays one report for each request. One
 
 ## What is left
 
-- A named load of history is not named in a window that closes before its first live row.
-- If two processes of the library or of `millrace feed` send under one name, and one is silent for 3 s, its running request is passed without a name.
+- Named loads of history, and two processes under one name, [were mended later](bugs/unnamed-writes-loads-and-shared-names.md).
 - A client that is told to go ahead while no node reaches the clock is known only from its first row, or from its node's next report.
 - On a new table, a load that was given a feed's name still counts as a feed that has kept up, and holds live finals.
 

@@ -3,9 +3,20 @@
 #include <absl/strings/str_replace.h>
 
 #include "column/kernels.h"
+#include "feed/cut_links.h"
 #include "partition/clock/stand_in.h"
 
 namespace millrace::cli {
+namespace {
+
+// Nobody knows what the rest of an input has, so finals name the load even while it has sent only history.
+Task<> foretell_live_rows(partition::Router& router, const partition::TableDef& table, std::string feed) {
+  const partition::ReportFeed report{table.id, {.feed = std::move(feed), .has_live_rows = true}, true};
+  if (!co_await feed::report_directly(router, table.id, 5s, [report] { return auto(report); }))
+    throw partition::unreachable(table, std::array{partition::kClock});
+}
+
+}  // namespace
 
 LoadFeed::LoadFeed(feed::Client& client, partition::TablePtr table, Options options)
     : client_(client), table_(std::move(table)), options_(std::move(options)), name_(options_.name) {
@@ -23,9 +34,13 @@ Task<> LoadFeed::try_to_open() {
   // A try that failed may have opened it all the same.
   if (!before_) before_ = co_await partition::known_feeds(router_, table_->id);
   left_open_ = options_.name;
-  if (!options_.name.empty()) co_return co_await partition::open_feed(router_, table_->id, name_);
-  co_await partition::lease_feed(router_, table_->id, name_);
-  lease_.spawn(partition::keep_lease(router_, table_->id, name_));
+  if (options_.name.empty()) {
+    co_await partition::lease_feed(router_, table_->id, name_);
+    if (lease_.size() == 0) lease_.spawn(partition::keep_lease(router_, table_->id, name_));
+  } else {
+    co_await partition::open_feed(router_, table_->id, name_);
+  }
+  if (!table_->valid_from) co_await foretell_live_rows(router_, *table_, name_);
 }
 
 Task<> LoadFeed::begin_input(Batch first_records) {

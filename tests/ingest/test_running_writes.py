@@ -1,6 +1,7 @@
 """A final waits for every kind of running write or names it, from the moment that a client sees it run."""
 
 import socket
+import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, contextmanager
@@ -9,10 +10,11 @@ from itertools import count
 import psycopg
 import pytest
 
-from harness.cluster import Cluster, Node, eventually
+from harness.cluster import PROGRAM, Cluster, Node, eventually
 from harness.meters import Meters, at, ndjson, reading
 
 UNNAMED = "(unnamed write or transaction)"
+ENDLESS = "kw < (SELECT sum(g % 7) FROM generate_series(1, 1000000000000) g)"
 Send = Callable[[int, int], None]  # A meter's reading of a second.
 
 
@@ -35,6 +37,22 @@ def names_in_final(meters: Meters, end: int) -> str | None:
                                                         WHERE window_end = '{at(end)}'
                                                           AND window_status = 'final'"""))
     return names and str(names)
+
+
+@contextmanager
+def running(meters: Meters, statement: str) -> Iterator[None]:
+    """Until the statement is cancelled. It has run for half a second by then."""
+    with meters.node.connect() as connection, ThreadPoolExecutor() as pool:
+        result = pool.submit(connection.execute, statement.encode())
+        try:
+            eventually(lambda: meters.node.sql(f"""
+                SELECT 1 FROM pg_stat_activity WHERE pid = {connection.info.backend_pid} AND state = 'active'
+                                                 AND query_start < now() - interval '0.5 seconds'"""))
+            yield
+        finally:
+            while not wait([result], 0.1).done:
+                connection.cancel()
+        assert isinstance(result.exception(), psycopg.errors.QueryCanceled)
 
 
 @contextmanager
@@ -111,6 +129,49 @@ def test_a_feed_that_loads_history_is_named_from_its_first_live_row(meters: Mete
     assert [names_in_final(meters, end) for end in (110, 510)] == [None, "archive"]
 
 
+def test_and_from_its_start_while_it_is_a_stream(meters: Meters) -> None:
+    meters.save(reading(9, 105), feed="north")
+    meters.save(*(reading(meter, 10) for meter in range(20)), feed="archive")
+    with by_copy(meters.node, meters, "archive") as send:
+        meters.save(feed="north", progress=at(500))
+        assert names_in_final(meters, 110) == "archive"
+        send(1, 105)
+
+
+@pytest.mark.parametrize("name", [[], ["--name", "archive"]])
+def test_or_a_load_of_millrace_feed(shared_cluster: Cluster, meters: Meters, name: list[str]) -> None:
+    meters.save(reading(9, 105), feed="north")
+    command = [str(PROGRAM), "feed", meters.table, "--hold", *name, "--cluster", shared_cluster.addresses]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as load:
+        assert load.stdin
+        load.stdin.write(ndjson(reading(meter, 10) for meter in range(20)).encode())
+        eventually(lambda: meters.count() == 21)
+        meters.save(feed="north", progress=at(500))
+        assert str(names_in_final(meters, 110)).startswith("archive" if name else "load-")
+
+
+def test_a_transaction_that_has_edited_only_history_holds_nothing_until_it_goes_on(meters: Meters) -> None:
+    meters.save(reading(1, 10), reading(9, 105), reading(9, 505), feed="north")
+    with meters.node.connect(autocommit=False) as connection:
+        assert connection.execute(f"DELETE FROM {meters.table} WHERE meter = 1".encode()).rowcount == 1
+        meters.save(feed="north", progress=at(500))
+        assert names_in_final(meters, 110) == UNNAMED
+        connection.execute(insert(meters, 505))
+        meters.save(feed="north", progress=at(900))
+        assert meters.watermark() == at(500)
+    assert names_in_final(meters, 510) is None
+
+
+@pytest.mark.parametrize("condition", [
+    "ts::date < '{}'::date - 1", "ts::date = '{}'::date - 2",
+    "date_trunc('hour', ts AT TIME ZONE 'Europe/Berlin') <= '{}'::date - 1"])
+def test_nor_does_a_running_edit_of_history_that_rounds_the_time(meters: Meters, condition: str) -> None:
+    meters.save(reading(9, 105), reading(9, -2 * 86400), feed="north")
+    with running(meters, f"DELETE FROM {meters.table} WHERE {condition.format(at(0)[:10])} AND {ENDLESS}"):
+        meters.save(feed="north", progress=at(500))
+        assert names_in_final(meters, 110) is None
+
+
 @pytest.mark.parametrize("statement", ["DELETE FROM {}", "UPDATE {} SET kw = 2"])
 def test_a_transaction_that_begins_with_an_edit_holds_the_watermark(meters: Meters, statement: str) -> None:
     meters.node.sql(insert(meters, 105).decode())
@@ -124,9 +185,9 @@ def test_a_transaction_that_begins_with_an_edit_holds_the_watermark(meters: Mete
 
 
 @pytest.mark.parametrize("statement", ["DELETE FROM {}", "UPDATE {} SET kw = 2"])
-def test_a_running_edit_holds_the_watermark(meters: Meters, statement: str) -> None:
+@pytest.mark.parametrize("condition", ["true", "ts::date <= current_date"])
+def test_a_running_edit_holds_the_watermark(meters: Meters, statement: str, condition: str) -> None:
     meters.node.sql(insert(meters, 3000).decode())
-    endless = "kw < (SELECT sum(g % 7) FROM generate_series(1, 1000000000000) g)"
     seconds = count(101)
 
     def is_held() -> bool:
@@ -134,14 +195,8 @@ def test_a_running_edit_holds_the_watermark(meters: Meters, statement: str) -> N
         meters.save(feed="north", progress=at(second))
         return meters.watermark() != at(second)
 
-    with meters.node.connect() as connection, ThreadPoolExecutor() as pool:
-        edit = pool.submit(connection.execute, f"{statement.format(meters.table)} WHERE {endless}".encode())
-        try:
-            eventually(is_held, 20)
-        finally:
-            while not wait([edit], 0.1).done:
-                connection.cancel()
-        assert isinstance(edit.exception(), psycopg.errors.QueryCanceled)
+    with running(meters, f"{statement.format(meters.table)} WHERE {condition} AND {ENDLESS}"):
+        eventually(is_held, 20)
     meters.save(feed="north", progress=at(3500))
     meters.await_watermark(at(3500))
 

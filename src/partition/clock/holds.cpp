@@ -174,13 +174,18 @@ Absence Holds::hear(const UnheardWrite& write, Instant now, Timestamp watermark)
           order_.take(write.sender, write.senders_age, now, watermark).unheard_through};
 }
 
-void Holds::note_progress(const FeedReport& report, std::optional<Timestamp> progress) {
+void Holds::note_progress(const FeedReport& report, std::optional<Timestamp> progress, Instant now) {
   const auto senders = feeds_.find(report.feed);
   if (senders == feeds_.end()) return;
   for (auto& [id, sender] : senders->second) {
     if (id == report.sender) continue;
-    for (Hold& hold : std::views::values(sender.holds))
+    // One that began after this had fallen silent has taken its place, and sends its records again.
+    sender.shares_name |= sender.detail.node.empty() && !sender.is_inherited &&
+                          value_of(report.renewed_ago, kSenderItself) > now - sender.heard_at;
+    for (Hold& hold : std::views::values(sender.holds)) {
       hold.times.begin = std::min(hold.times.begin, progress.value_or(kBeginningOfTime));
+      if (sender.shares_name) hold.named_before = kEndOfTime;
+    }
   }
 }
 
@@ -254,6 +259,7 @@ void Holds::expire(Instant now, std::optional<Duration> timeout) {
       const Sender& sender = known.second;
       const Duration silence = now - sender.heard_at;
       if (silence <= kPatiencesRemembered * std::max(sender.patience, kPatience)) return false;
+      if (sender.shares_name && timeout) return silence > *timeout;
       return sender.detail.node.empty() || sender.holds_before() == kBeginningOfTime ||
              (timeout && silence > *timeout);
     });
@@ -359,6 +365,15 @@ bool Holds::any_named() const {
   bool has_one = false;
   for_each_in_force([&](const std::string& feed, const Hold& /*hold*/) { has_one |= !feed.empty(); });
   return has_one;
+}
+
+bool Holds::has_stream(const std::string& feed) const {
+  const auto senders = feeds_.find(feed);
+  return senders != feeds_.end() &&
+         std::ranges::any_of(std::views::values(senders->second), [](const Sender& sender) {
+           return std::ranges::any_of(std::views::values(sender.holds),
+                                      [](const Hold& hold) { return hold.named_before == kEndOfTime; });
+         });
 }
 
 // Only the rest of the patience is passed on, or each failover would begin the wait for a dead sender again.

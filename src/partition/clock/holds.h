@@ -48,7 +48,7 @@ class Holds {
   // that have been passed already.
   Absence hear(const UnheardWrite& write, Instant now, Timestamp watermark);
   // Call before a report raises its feed's progress from `progress`.
-  void note_progress(const FeedReport& report, std::optional<Timestamp> progress);
+  void note_progress(const FeedReport& report, std::optional<Timestamp> progress, Instant now);
   // Whether another sender has reported progress while one of FeedReport::failed ran. Call before hear().
   bool was_overtaken(const FeedReport& report) const;
   // Nothing of a closed feed is waited for, but finals name the streams that it still has.
@@ -76,6 +76,8 @@ class Holds {
   std::vector<Absence> passed_in(TimeRange crossed) const;
   // Whether a named feed has a write under way. Its progress waits for that, and so must idle_advance.
   bool any_named() const;
+  // Whether a client may have more input for a request of that feed.
+  bool has_stream(const std::string& feed) const;
 
   // These are for the next leader.
   HoldingSenders holding_senders(const TableOptions& options, Instant now) const;
@@ -114,6 +116,7 @@ class Holds {
     // For the log. It also covers the writes that the sender is likely to begin next.
     WriterDetail detail{.before = kBeginningOfTime};
     bool is_busy = false;
+    bool shares_name = false;  // A feed's own process, beside which another sender has reported progress.
 
     bool is_waited_for(const Hold& hold) const {
       return !is_gone && !hold.has_timed_out && !hold.is_of_closed_feed && !hold.loads_history();

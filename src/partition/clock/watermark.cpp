@@ -138,7 +138,7 @@ std::set<uint64_t> Watermark::hear_of_writes(const FeedReport& report, const Mom
   if (const auto feed = record_.feeds.find(report.feed);
       feed != record_.feeds.end() && feed->second.counts()) {
     if (!report.failed.empty() && holds_.was_overtaken(report)) mark_overtaken(report.feed, {});
-    if (report.has_progress()) holds_.note_progress(report, feed->second.progress);
+    if (report.has_progress()) holds_.note_progress(report, feed->second.progress, moment.now);
   }
   return holds_.hear(report, moment.now, moment.options, record_.marks.watermark);
 }
@@ -351,7 +351,9 @@ void Watermark::move_watermark(std::optional<Timestamp> to) {
   std::vector<std::string> passed;
   for (const auto& [name, feed] : record_.feeds) {
     if (feed.counts() && feed.progress < to) passed.push_back(name);
-    if (feed.state == FeedState::kOpen && !feed.counts() && !feed.has_only_history())
+    // A stream may have live rows in the rest of its input.
+    if (feed.state == FeedState::kOpen && !feed.counts() &&
+        (!feed.has_only_history() || holds_.has_stream(name)))
       add_ended_absence({name, crossed.begin, crossed.end});
   }
   add_absences(passed);

@@ -554,6 +554,50 @@ TEST_F(LoadingHistory, FinalsNameAFeedOnceItHasHadALiveRow) {
   EXPECT_THAT(marks().absences, ElementsAre(Absence{"history", at(2'000), at(3'000)}));
 }
 
+TEST_F(LoadingHistory, FinalsNameAFeedsStreamThoughItHasHadNone) {
+  send("history", std::vector<int64_t>(5, 100));
+  hear({.feed = "history", .sender = 7, .running = {1}, .streams = {1}, .node = "a:1"});
+  state("live", 2'000);
+  hear({.feed = "history", .sender = 7, .node = "a:1"});
+  state("live", 3'000);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{"history", at(1'000), at(2'000)}));
+}
+
+// One of them falls silent amid a request, and the other goes on.
+class TwoProcessesOfAFeed : public TimekeeperTest {
+ protected:
+  TwoProcessesOfAFeed() {
+    moment_.options.feed_timeout = 5min;
+    state("north", 100);
+    hear({.feed = "north", .sender = 7, .running = {1}});
+    wait(2s);
+  }
+
+  // The other one began that long after the silence did.
+  void go_on(Duration began_after, int64_t progress) {
+    FeedReport report{.feed = "north", .sender = 8, .stated = {at(progress)}};
+    note_senders_age(report, moment_.now - Instant() - began_after);
+    hear(report);
+  }
+};
+
+TEST_F(TwoProcessesOfAFeed, FinalsNameTheFeedUntilItsTimeoutIfBothRanAtOnce) {
+  go_on(-1s, 200);
+  EXPECT_EQ(marks().watermark, at(100));
+  wait(4min);
+  go_on(-1s, 300);
+  wait(2min);
+  go_on(-1s, 400);
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{"north", at(100), at(300)}));
+}
+
+TEST_F(TwoProcessesOfAFeed, TheyDoNotIfTheOtherHasTakenItsPlace) {
+  go_on(1s, 200);
+  wait(2s);
+  EXPECT_EQ(marks().watermark, at(200));
+  EXPECT_THAT(marks().absences, IsEmpty());
+}
+
 class ASilentNode : public TimekeeperTest {
  protected:
   ASilentNode() {
