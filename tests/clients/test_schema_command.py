@@ -202,6 +202,16 @@ def test_the_script_rebuilds_random_rights(make_cluster: Callable[..., Cluster],
     assert_rebuilds_the_rights(make_cluster, history + ORPHANED * (seed % 2))
 
 
+def test_a_role_gets_its_members_after_its_grants(cluster: Cluster) -> None:
+    """Or each grant would be worked out for every member, in the rehearsal and wherever the script runs."""
+    cluster[0].sql(USERS)
+    cluster.command_environment = {"MILLRACE_USER": "root", "MILLRACE_PASSWORD": "root"}
+    with cluster[0].connect(user="root", password="root") as root:
+        root.execute("CREATE TABLE r (k int PRIMARY KEY); GRANT team TO bob; GRANT SELECT ON r TO team")
+    script = cluster.run("schema").stdout
+    assert script.index("TO team") < script.index("GRANT team TO bob")
+
+
 def test_what_the_script_would_build_otherwise_is_reported(make_cluster: Callable[..., Cluster]) -> None:
     cluster = previous_release(make_cluster())
     cluster[0].sql("CREATE VIEW listed AS SELECT * FROM pg_views")

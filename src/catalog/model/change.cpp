@@ -215,7 +215,7 @@ Result<State> changed(State state, const Change& change, uint32_t layout) {
     if (!steps_of_kind<DropTable>(change).empty() || !steps_of_kind<DropView>(change).empty() ||
         state.schemas != before.schemas)
       forget_all_about_dropped(state);
-    if (state.users != before.users) inherit_rights(state);
+    if (state.users != before.users) inherit_rights(state, &before);
     revoke_sign_ons(before, state);
     if (layout < 3) return state;
     if (together == nullptr || layout < 9) remember_lost_owners(before, change, state);

@@ -26,6 +26,13 @@ class Readers {
 
   // As in PostgreSQL, a grant passes on no more than those who can change the view, or one under it, have.
   bool owners_may_read(const PlainView& view) {
+    if (const auto known = passing_on_.find(view.id); known != passing_on_.end()) return known->second;
+    const bool may = all_owners_may_read(view);
+    return passing_on_[view.id] = may;
+  }
+
+ private:
+  bool all_owners_may_read(const PlainView& view) {
     std::set<uint32_t> views = state_.relations_under(view.id);
     views.insert(view.id);
     for (const uint32_t id : views) {
@@ -42,7 +49,6 @@ class Readers {
     return true;
   }
 
- private:
   bool may_read_stored(const User& user, uint32_t relation) const {
     if (!may_reach(state_, user, relation)) return false;
     const auto view = find(state_.views, relation);
@@ -80,12 +86,25 @@ class Readers {
   const State& state_;
   uint32_t layout_;
   std::map<std::pair<const User*, uint32_t>, bool> known_;
+  std::map<uint32_t, bool> passing_on_;  // By the view.
 };
 
 }  // namespace
 
 bool may_read(const State& state, const User& user, uint32_t relation, uint32_t layout) {
   return user.has(Right::kRead, kEveryRelation) || Readers(state, layout).may_read(user, relation);
+}
+
+std::set<std::string> readers_of(const State& state, uint32_t relation) {
+  Readers readers(state, newest_layout());
+  std::set<std::string> names;
+  for (const auto& [name, user] : state.users) {
+    if (!state.requires_login() ||
+        (may_reach(state, *user, relation) &&
+         (user->has(Right::kRead, kEveryRelation) || readers.may_read(*user, relation))))
+      names.insert(name);
+  }
+  return names;
 }
 
 bool passes_rights_on(const State& state, const PlainView& view) {

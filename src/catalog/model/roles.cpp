@@ -68,7 +68,7 @@ void apply_change(State& state, const AlterRole& alter) {
   put(state.users, std::move(user));
 }
 
-void inherit_rights(State& state) {
+void inherit_rights(State& state, const State* settled) {
   size_t work = 0;
   for (auto& [name, user] : state.users) {
     if (user->member_of.empty() && user->inherited.empty()) continue;
@@ -79,6 +79,7 @@ void inherit_rights(State& state) {
                   "users may inherit at most {} grants in all; grant on tables, which covers their views",
                   kInheritedMax);
     }
+    if (settled != nullptr && roles == roles_of(*settled, name)) continue;
     User heir = inheriting(*user, std::span(roles).subspan(1));
     const size_t dropped =
         std::erase_if(heir.member_of, [&](const std::string& role) { return !state.users.contains(role); });

@@ -9,7 +9,8 @@ namespace millrace::catalog {
 void apply_change(State& state, const AlterRole& alter);
 
 // Brings each User::rights in line with the roles, and forgets roles that have been dropped.
-void inherit_rights(State& state);
+// `settled` is an earlier state for which that has been done. It spares the users whose roles are as there.
+void inherit_rights(State& state, const State* settled = nullptr);
 
 // The user and then all their roles, nearest first. Empty if there is no such user.
 std::vector<const User*> roles_of(const State& state, std::string_view user);

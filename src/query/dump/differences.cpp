@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/model/readers.h"
 #include "catalog/model/roles.h"
 #include "catalog/model/row_security.h"
 #include "catalog/model/schemas.h"
@@ -79,11 +80,17 @@ std::string rights_aspect(std::string_view user) { return fmt::format("rights of
 
 // An administrator's ownership is no further right.
 void add_rights(Facts& facts, const State& state, uint32_t id) {
+  const std::set<std::string> readers =
+      id == kEveryRelation ? std::set<std::string>() : catalog::readers_of(state, id);
+  const auto allows = [&](const std::string& name, Right right) {
+    return right == Right::kRead && id != kEveryRelation ? readers.contains(name)
+                                                         : state.allows(name, right, id);
+  };
   for (const auto& [name, user] : state.users) {
     std::string& rights = facts[rights_aspect(name)];
     for (unsigned right = 1; right <= UINT8_MAX; right <<= 1)
-      rights += state.allows(name, static_cast<Right>(right), id) ? 'y' : 'n';
-    if (id == kEveryRelation || !state.allows(name, Right::kRead, id)) continue;
+      rights += allows(name, static_cast<Right>(right)) ? 'y' : 'n';
+    if (!readers.contains(name)) continue;
     std::set<std::string> policies;
     for (const catalog::Restriction& one : catalog::restrictions_of(state, name, std::array{id}).each)
       policies.insert(fmt::format("{:?} for {:?}", state.name_of(one.relation).value(), one.user));

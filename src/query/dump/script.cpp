@@ -149,6 +149,8 @@ class Writer {
                 [&](const catalog::PlainView& view) { return state_.relations_under(view.id).size(); });
     for (const auto& [name, user] : state_.users) write_limits(*user);
     for (const auto& [name, user] : state_.users) write_grants(*user);
+    // After the grants, each of which would else be worked out for every member.
+    for (const auto& [name, user] : state_.users) write_memberships(*user);
     for (const auto& [name, source] : state_.sources)
       script_.note(fmt::format("Subscription {:?} is left out.", name));
     for (const auto& [name, def] : state_.publications)
@@ -413,16 +415,20 @@ class Writer {
     return true;
   }
 
+  void write_memberships(const catalog::User& user) {
+    const std::string name = quote_name(user.name);
+    for (const std::string& role : user.member_of) {
+      if (is_name_of_right(role)) add("ALTER GROUP {} ADD USER {}", quote_name(role), name);
+      if (!is_name_of_right(role)) add("GRANT {} TO {}", quote_name(role), name);
+    }
+  }
+
   void write_grants(const catalog::User& user) {
     const std::string name = quote_name(user.name);
     const size_t size_before = script_.sql.size();
     const auto grant = [&](uint8_t rights, std::string_view on, bool on_schema = false) {
       if (rights != 0) add("GRANT {}{} TO {}", privileges_in(rights, on_schema), on, name);
     };
-    for (const std::string& role : user.member_of) {
-      if (is_name_of_right(role)) add("ALTER GROUP {} ADD USER {}", quote_name(role), name);
-      if (!is_name_of_right(role)) add("GRANT {} TO {}", quote_name(role), name);
-    }
     // A right that spares stream tables cannot be granted any more.
     const uint8_t sparing = user.own(kEveryRelation) & user.sparing_streams;
     grant(user.own(kEveryRelation) & ~sparing, "");
