@@ -6,6 +6,6 @@ A model tester found both while trying the fix of suspects-7. Erasing the text k
 
 **Fix.** A text key is the row's own only if it is equal. The whole members at the start of any broken object are searched too. Both kinds of row are now doubtful, so the call asks.
 
-**What is left.** A line that breaks off within or just after its escaped key is still not found.
+That still missed a line that broke off within or just after its escaped key (escaped-keys). So escapes are now undone one by one, wherever they are whole, and both spellings are searched. This also finds a key with a tab or a line break in a whole object.
 
-**Test.** `test_a_row_whose_text_only_resembles_a_key_is_doubtful` in `tests/erasure/test_doubtful_rows.py`.
+**Test.** `test_a_row_whose_text_only_resembles_a_key_is_doubtful` in `tests/erasure/test_doubtful_rows.py`, and `Mentions.EscapesHideNoKeyWhereverALineBreaksOff`.

@@ -115,7 +115,8 @@ def test_a_restore_asks_about_a_saved_window_that_an_erasure_cuts(cluster: Clust
 @pytest.mark.parametrize("key, line", [
     ("7", '{"meter": "007", "unknown": 1}'),
     ("a,b", '{"meter": "a b", "unknown": 1}'),
-    ("Jürgen", r'{"meter": "J\u00fcrgen", "owner": "x", "kw":')], ids=["padded", "punctuated", "escaped"])
+    ("Jürgen", r'{"meter": "J\u00fcrgen", "owner": "x", "kw":'),
+    ("Jürgen", r'{"meter": "J\u00fcrgen')], ids=["padded", "punctuated", "escaped", "broken"])
 def test_a_row_whose_text_only_resembles_a_key_is_doubtful(shared_cluster: Cluster, key: str,
                                                            line: str) -> None:
     customers = Customers(shared_cluster[0])

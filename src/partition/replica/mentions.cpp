@@ -85,6 +85,35 @@ std::optional<std::string> start_as_json(std::string_view raw) {
   return as_json(std::string(raw.substr(0, end)) + '}');
 }
 
+// The character that an escape at the start of `text` spells in JSON, and the escape's length.
+std::optional<std::pair<std::string, size_t>> escape_at(std::string_view text) {
+  constexpr size_t kCodeBytes = 6;
+  const bool is_code = text.starts_with("\\u");
+  const std::string first_byte = is_code ? absl::AsciiStrToLower(std::string(text.substr(2, 2))) : "";
+  const bool is_pair = first_byte >= "d8" && first_byte <= "db";
+  const size_t size = is_pair ? 2 * kCodeBytes : is_code ? kCodeBytes : 2;
+  if (text.size() < size || !std::string_view(R"("\/bfnrtu)").contains(text[1])) return std::nullopt;
+  try {
+    std::string character;
+    expr::json::append_text(character, format::normalize_jsonb(fmt::format("\"{}\"", text.substr(0, size))));
+    return std::pair(std::move(character), size);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+// Those of `text` as it is, and with its escapes undone one by one, since it may break off anywhere.
+std::string words_of_either_spelling(std::string_view text) {
+  if (!text.contains('\\')) return words_of(text);
+  std::string plain;
+  for (std::string_view rest = text; !rest.empty();) {
+    const auto escape = rest.front() == '\\' ? escape_at(rest) : std::nullopt;
+    plain += escape ? escape->first : rest.substr(0, 1);
+    rest.remove_prefix(escape ? escape->second : 1);
+  }
+  return words_of(text) + words_of(plain);
+}
+
 // If an object gives a column its value, the other members do not matter.
 std::optional<std::string_view> member_of(std::string_view json, std::string_view column) {
   if (expr::json::type_of(json) != "object") return std::nullopt;
@@ -192,9 +221,7 @@ std::optional<Mention> Mentions::key_in(std::string_view raw, std::string_view c
   if (format::names_a_part(cause) && keys_.rows > 0) return Mention();
   const bool is_cut = format::may_be_cut(raw);
   const std::optional<std::string> json = is_cut ? start_as_json(raw) : as_json(raw);
-  // The start of a broken object may spell a key with escapes.
-  const std::string words =
-      json ? words_of(*json) : words_of(raw) + words_of(start_as_json(raw).value_or(""));
+  const std::string words = words_of_either_spelling(json ? *json : raw);
   const std::string quoted = words_of(quoted_in(cause));
   const std::string bytes = bytes_of(raw, cause);
 
@@ -205,11 +232,11 @@ std::optional<Mention> Mentions::key_in(std::string_view raw, std::string_view c
     const bool is_in_doubt = json && names_twice(raw, column.name);
     const std::optional<std::string_view> own = json ? member_of(*json, column.name) : std::nullopt;
     if (own && !is_in_doubt) {
-      column.words.find(words_of(own_values.emplace_back(*own)), keys);
+      column.words.find(words_of_either_spelling(own_values.emplace_back(*own)), keys);
     } else if (is_cut) {
       keys.insert(order_.begin(), order_.end());
     } else {
-      if (is_in_doubt) column.words.find(words_of(raw), keys);
+      if (is_in_doubt) column.words.find(words_of_either_spelling(raw), keys);
       column.words.find(words, keys);
       column.words.find(quoted, keys);
       column.bytes.find(bytes, keys);

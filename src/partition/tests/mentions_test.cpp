@@ -56,6 +56,16 @@ TEST(Mentions, QuotesAndEscapesHideNoText) {
   EXPECT_FALSE(name.key_in(R"(Müller "A-1-B")", ""));
 }
 
+TEST(Mentions, EscapesHideNoKeyWhereverALineBreaksOff) {
+  const std::string key = R"("J\u00FCrgen\/\ud83d\ude00\tx)";
+  const Mentions name = of_key({{TypeId::kText, "Jürgen/😀\tx"}});
+  for (const std::string& raw : {R"({"a": )" + key, R"({"a": )" + key + '"', R"({"a": )" + key + R"(", "b)",
+                                 R"({"b": \u12 \ud83d \, "a": )" + key + R"(\)", "[" + key + R"("])",
+                                 R"({"a": )" + key + R"(", "b": 1})"})
+    EXPECT_TRUE(name.key_in(raw, "")) << raw;
+  EXPECT_FALSE(name.key_in(R"({"a": "J\u00F6rgen\/\ud83d\ude00\tx)", ""));
+}
+
 TEST(Mentions, BinaryMessagesAreSearchedToo) {
   const Mentions number = of_key({{TypeId::kInteger, "4711"}});
   EXPECT_TRUE(number.key_in("\\x0000000001ce49", ""));
