@@ -84,11 +84,16 @@ def test_a_file_of_reals_is_a_duplicate_after_its_field_has_become_a_column(shar
         assert meters.post(file, MEDIA_TYPE).json().get("duplicate") == 1
 
 
-@known_issue("analyst-3: a window function reads all of a recursion, though a LIMIT needs only its start")
-def test_a_limit_ends_a_recursion_under_a_window_function(shared_cluster: Cluster) -> None:
-    with shared_cluster[0].connect() as session:
-        answer = ask(session, """WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM t)
-                                 SELECT lag(n) OVER () FROM t LIMIT 3""")
-    assert answer.error in (None, "22003")
-    with where_it_shows():
-        assert answer.rows == [("NULL",), ("1",), ("2",)]
+@pytest.mark.parametrize("call", [
+    "lag(n) OVER ()", "lead(n, 2) OVER ()", "row_number() OVER ()", "first_value(n) OVER ()",
+    "sum(n) OVER (ROWS UNBOUNDED PRECEDING)", "max(n) OVER (ROWS BETWEEN 2 PRECEDING AND 3 FOLLOWING)",
+    "last_value(n) OVER (ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING)"])
+@pytest.mark.parametrize("step, rows", [("n * 2", 25), ("n + 1", 4200)])
+def test_a_limit_ends_a_recursion_under_a_window_function(shared_cluster: Cluster, call: str, step: str,
+                                                          rows: int) -> None:
+    def first_rows(order: str, end: str) -> list[tuple[object, ...]]:
+        return shared_cluster[0].sql(f"""
+            WITH RECURSIVE t (i, n) AS (SELECT 1, 1 UNION ALL SELECT i + 1, {step} FROM t {end})
+            SELECT {call.replace("OVER (", "OVER (" + order)} FROM t LIMIT {rows}""")
+
+    assert first_rows("", "") == first_rows("ORDER BY i ", f"WHERE i < {rows + 5}")
