@@ -77,7 +77,7 @@ These details were moved here from the manual. The source has the current values
 
 ### Kafka passes
 
-- Enabling a subscription opens the next pass of every partition in one change of the catalog. Its readers then need the catalog only for a partition's first invalid message, a loss, or a message that an earlier pass has refused.
+- Enabling a subscription opens the next pass of every partition in one change of the catalog. Its readers then need the catalog only for a loss or a message that an earlier pass has refused.
   Until an upgrade from 0.5.1 is finalized, a partition's first record needs it too.
 - A rule changes only while every pass is closed. A statement pauses an enabled subscription for that, and any node resumes one that has been paused for 30 s, as when the statement's node died or a later statement of its text failed.
 - Each reader closes its passes when the subscription is disabled or dropped. The first reader of an enabling stops at once, since it knows what was written. The statement records each reader's term to tell which is first.

@@ -487,6 +487,7 @@ Task<> Reader::deliver(Load load) {
   deliveries.reserve(load.parcels.size());
   for (Parcel& parcel : load.parcels) deliveries.push_back(deliver(load, std::move(parcel)));
   co_await when_all(runtime_, std::move(deliveries));
+  for (const TopicPartition& partition : with_unnoted_invalid_) load.confirmed.erase(partition);
   consumer_->commit(load.confirmed);
   for (const auto& [partition, bookmark] : load.confirmed) {
     replaced_.erase(partition);

@@ -250,6 +250,9 @@ class Reader {
   std::set<TopicPartition> unnamed_losses_;    // Their feeds have yet to be named as missing.
   bool lacks_catalog_ = false;                 // From a change that failed, until the catalog answers.
   std::set<TopicPartition> awaiting_catalog_;  // They are not fetched meanwhile.
+  // They have set a message aside meanwhile that the catalog should know of. So their offsets are not
+  // committed, and this reader or the next reads it again.
+  std::set<TopicPartition> with_unnoted_invalid_;
   ReaderStatus status_;
   Bookmarks uncommitted_;  // Of what is saved, until Kafka has confirmed them.
   bool is_delivering_ = false;

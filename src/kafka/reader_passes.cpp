@@ -239,12 +239,14 @@ bool Reader::add_to_note(const Parcel& parcel, catalog::NoteReading& note) {
     if (!decoded.invalid_offsets.empty() && *decoded.invalid_offsets.begin() < least)
       note.first_invalid[feed] = least = *decoded.invalid_offsets.begin();
   }
-  return needs_pass || note.first_invalid.contains(feed);
+  return needs_pass;
 }
 
 // Stored before any record is written, so that REFRESH PUBLICATION misses no invalid message, and nothing
-// saves another a second time. If the catalog is down, it starts again without the partitions that need it.
+// saves another a second time. If the catalog is down, it starts again without the partitions that need a
+// pass.
 Task<> Reader::note_reading(const Load& load) {
+  if (!lacks_catalog_ && !std::exchange(with_unnoted_invalid_, {}).empty()) throw Error(kStartAgain, "");
   if (load.parcels.empty()) co_return;
   // So these messages were in the log before any successor asked where it ends.
   if (!co_await confirm_place_()) throw Error(kStartAgain, "");
@@ -259,6 +261,10 @@ Task<> Reader::note_reading(const Load& load) {
     if (!error) co_return adopt_passes(note);
     if (!error->is(sqlstate::kUnavailable)) throw Error(*error);
     lacks_catalog_ = true;
+  }
+  for (const Parcel& parcel : load.parcels) {
+    if (note.first_invalid.contains(feed_of(parcel.partition)))
+      with_unnoted_invalid_.insert(parcel.partition);
   }
   if (waiting.empty()) co_return;
   awaiting_catalog_.merge(waiting);

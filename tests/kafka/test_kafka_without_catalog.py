@@ -26,16 +26,16 @@ def table_apart_from_two_keepers(cluster: Cluster) -> tuple[Meters, list[Node]]:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("invalid", [["{"], []], ids=["invalid", "valid"])
-def test_only_a_partition_with_its_first_invalid_message_waits(make_cluster: Callable[..., Cluster],
-                                                               invalid: list[str]) -> None:
+@pytest.mark.parametrize("restarts", [False, True], ids=["same reader", "next reader"])
+def test_no_partition_waits_and_a_refresh_finds_what_was_set_aside(make_cluster: Callable[..., Cluster],
+                                                                   restarts: bool) -> None:
     cluster = make_cluster(6)
     cluster.form()
     meters, keepers = table_apart_from_two_keepers(cluster)
     table, sql = meters.table, meters.node.sql
     busy: list[str] = [json.dumps(reading(1, 0))]
     silent: list[str] = []
-    waiting = [("failing", f"s/{table}/1: waiting for the catalog, which has no majority")]
+    sql(f"ALTER TABLE {table} DROP COLUMN extra")
     with closing(ChangingBroker()) as broker:
         broker.topics[table] = [busy, silent]
         sql(f"""CREATE SUBSCRIPTION s CONNECTION 'bootstrap.servers={broker.address}' PUBLICATION {table}
@@ -43,15 +43,18 @@ def test_only_a_partition_with_its_first_invalid_message_waits(make_cluster: Cal
         eventually(lambda: meters.count() == 1)
         for keeper in keepers:
             keeper.kill()
-        silent += [*invalid, json.dumps(reading(2, 0))]
-        eventually(lambda: meters.count() == 2
-                   or sql("SELECT state, error FROM millrace.subscriptions") == waiting)
-        busy.append(json.dumps(reading(3, 0)))
-        eventually(lambda: sql(f"SELECT 1 FROM {table} WHERE meter = 3"))
-        has_waited = meters.count() == 2
-        for keeper in keepers:
-            keeper.start()
+        silent += [json.dumps(reading(4, 0, phase=1)), json.dumps(reading(2, 0))]
+        eventually(lambda: meters.count() == 2)
+        silent.append(json.dumps(reading(3, 0)))
         eventually(lambda: meters.count() == 3)
-        assert meters.aside() == [("invalid",)] * len(invalid)
+        assert meters.aside() == [("invalid",)]
+        if restarts:
+            for node in cluster.nodes:
+                node.kill()
+        for node in cluster.nodes if restarts else keepers:
+            node.start()
+        cluster.await_health()
         eventually(lambda: sql("SELECT state, lag FROM millrace.subscriptions") == [("running", 0)])
-    assert has_waited == bool(invalid)
+        sql(f"ALTER TABLE {table} ADD COLUMN phase integer")
+        sql("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
+        eventually(lambda: meters.count() == 4)
