@@ -1,8 +1,35 @@
 #include "base/spare_files.h"
 
+#include <cstring>
+#include <random>
 #include <utility>
 
 namespace millrace {
+namespace {
+
+// What holds the room where a file system allocates only what is written. Zeros might be compressed away. A
+// shorter one is the start of a longer one.
+std::string filler(uint64_t bytes) {
+  std::mt19937_64 random(0);  // NOLINT(cert-msc32-c,cert-msc51-cpp,bugprone-random-generator-seed)
+  std::string text(bytes, '\0');
+  for (size_t at = 0; at < bytes; at += sizeof(uint64_t)) {
+    const uint64_t word = random();
+    std::memcpy(&text[at], &word, std::min(sizeof(word), bytes - at));
+  }
+  return text;
+}
+
+void hold_room(File& file, uint64_t bytes) {
+  try {
+    file.allocate(bytes);
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kUnsupported)) throw;
+    file.write(0, filler(bytes));
+    file.sync();
+  }
+}
+
+}  // namespace
 
 void SpareFiles::load() {
   if (files_) return;
@@ -11,8 +38,9 @@ void SpareFiles::load() {
     if (!name.starts_with(prefix_)) continue;
     const std::string path = fmt::format("{}/{}", kFolder, name);
     const auto file = disk_.open(path, OpenMode::kRead);
-    // One that has contents was being put to use when the process ended.
-    if (file->size() == 0 && file->allocated_bytes() > 0) {
+    // One that has other contents was being put to use when the process ended.
+    const uint64_t size = file->size();
+    if (file->allocated_bytes() > 0 && (size == 0 || file->read(0, size).view() == filler(size))) {
       found[path] = file->allocated_bytes();
     } else {
       disk_.remove(path);
@@ -33,7 +61,7 @@ std::string SpareFiles::new_path() {
 
 void SpareFiles::allocate(const std::string& path, uint64_t file_bytes) {
   try {
-    disk_.open(path, OpenMode::kWrite)->allocate(file_bytes);
+    hold_room(*disk_.open(path, OpenMode::kWrite), file_bytes);
   } catch (const Error&) {
     if (!files_->contains(path)) disk_.remove(path);
     throw;

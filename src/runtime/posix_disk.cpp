@@ -131,11 +131,12 @@ class PosixFile final : public File {
 
   void allocate(uint64_t bytes) override {
     while (fallocate(cached_.number(), FALLOC_FL_KEEP_SIZE, 0, bytes) != 0) {
+      if (errno == EOPNOTSUPP) break;
       if (errno != EINTR) throw_io_error("allocate", path_);
     }
     // ZFS reports success, and allocates nothing.
     if (allocated_bytes() < bytes)
-      throw Error(sqlstate::kIo, "cannot allocate {}: its file system does not do that", path_);
+      throw Error(sqlstate::kUnsupported, "cannot allocate {}: its file system does not do that", path_);
   }
 
   void sync() override {

@@ -1,5 +1,7 @@
 """A node whose disk has no room at all."""
 
+import shutil
+
 import pytest
 
 from harness.cluster import Cluster, eventually
@@ -17,6 +19,22 @@ def test_a_node_starts_and_answers_on_a_disk_without_any_room(cluster: Cluster) 
     node.environment["LD_PRELOAD"] = str(cluster.compile_library("full_disk.c"))
     node.start()
     eventually(lambda: meters.count() == 1)
+
+
+def test_so_does_one_whose_file_system_allocates_only_what_is_written(cluster: Cluster) -> None:
+    meters = Meters(node := cluster[0], view=False, partitions=1)
+    meters.save(reading(1, 1))
+    node.kill()
+    shutil.rmtree(node.data / "reserve")
+    node.environment["LD_PRELOAD"] = str(cluster.compile_library("no_fallocate.c"))
+    node.start()
+    await_reserve(node.data)
+    node.kill()
+    node.environment["LD_PRELOAD"] += f" {cluster.compile_library('full_disk.c')}"
+    for _ in range(2):  # The second reads the log that the first began in a file of the reserve.
+        node.start()
+        eventually(lambda: meters.count() == 1)
+        node.kill()
 
 
 @pytest.mark.slow
