@@ -10,4 +10,6 @@
 - **The first fix was not enough.** The sender released due windows after three rounds, so the destination could miss an erasure of the last round. Now new erasures wait for it to catch up.
 - **Tests.** ExpiringWindows.ADestinationGetsEveryErasureThatItsViewHasShown, the three tests of saved windows in `publications/test_expiring_windows.py`, and `SavedWindowsCutoffTest`.
 - **Since then** no published saved window expires in layout 7, which `test_before_finalizing_a_published_saved_window_stays` holds. See [the decision](../nothing-on-a-guess.md#before-finalizing).
-- **Left.** That hold ends at `--finalize`. An erasure from before it that is still unsent then has none, so let publications catch up first.
+- **At `--finalize`** that hold ended, and an erasure from before it that was still unsent had none. Now the node that finalizes holds those windows as a statement does, and tells their clocks of the last erasure before it lets go (`node/early_erasures.h`). `test_and_it_stays_afterwards_until_an_erasure_from_before_is_sent` fails without that.
+  Refusing to finalize until publications have caught up was the other option, but an erasure could still come in between.
+- **Left.** If that node fails in the moment between the change and its word to the clocks, its hold lapses after a minute.

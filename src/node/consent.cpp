@@ -1,5 +1,6 @@
 #include "node/consent.h"
 
+#include "node/early_erasures.h"
 #include "node/secret.h"
 #include "upgrade/consequences.h"
 
@@ -38,6 +39,8 @@ Task<> ConsentKeeper::finalize_if_agreed(Address caller, uint32_t layout, Task<>
         "program of release {}, which lists them",
         release());
   }
+  if (would_finalize && state->layout < 8)
+    change = with_early_erasures_held(node_.router, state, std::move(change));
   co_await change;
 }
 

@@ -223,6 +223,19 @@ def test_before_finalizing_a_published_saved_window_stays(make_cluster: Callable
     eventually(lambda: len(alarms.rows()) == 1, 120)
 
 
+def test_and_it_stays_afterwards_until_an_erasure_from_before_is_sent(make_cluster: Callable[..., Cluster],
+                                                                      destinations: Destinations) -> None:
+    cluster = unfinalized(make_cluster())
+    alarms = outlive_records(cluster, destinations, "2 hours")
+    erase_while_disabled(alarms)
+    upgrade(cluster)
+    holder = f"SELECT retention_held_by FROM millrace.tables WHERE saved_windows_of = '{alarms.view}'"
+    eventually(lambda: "is behind" in (alarms.node.sql(holder)[0][0] or "") or len(alarms.rows()) == 1, 120)
+    alarms.alter("enabled = true")
+    eventually(lambda: copy_at(destinations.receiver) == CHANGED)
+    eventually(lambda: len(alarms.rows()) == 1, 120)
+
+
 def test_saved_windows_expire_and_a_publication_goes_on_amid_erasures(cluster: Cluster,
                                                                       destinations: Destinations) -> None:
     alarms = outlive_records(cluster, destinations, "2 hours")
