@@ -10,6 +10,10 @@ constexpr Duration kLiveFor = 15s;
 // One that is further behind than this does not ask for what the others do.
 constexpr Duration kLagMax = 40s;
 
+// Scans that nobody has fetched are kept no longer than this, or than a few steps take.
+constexpr Duration kBacklogKnownFor = 1min;
+constexpr int kStepsBehindMax = 5;
+
 bool is_live(const PullTerms& terms) { return !is_for_backlog(terms) && !terms.is_apart; }
 
 // Where the panes begin that it would seal or bring up to date.
@@ -38,6 +42,15 @@ std::vector<const PanesWanted*> models_among(std::span<const PanesWanted> sets) 
   return models;
 }
 
+// The range that reaches furthest, of those that the request is to seal.
+std::optional<TimeRange> last_step_of(const PullPanes& request) {
+  std::optional<TimeRange> last;
+  for (const PanesWanted& wanted : request.sets) {
+    if (!is_empty(wanted.range) && (!last || wanted.range.end > last->end)) last = wanted.range;
+  }
+  return last;
+}
+
 // The first stands for any earlier time too.
 std::vector<OpenPanes> fitted(std::span<const OpenPanes> pieces, TimeRange time) {
   std::vector<OpenPanes> some;
@@ -57,8 +70,10 @@ void OtherShards::note(const PullPanes& request, std::span<const KnownSet> sets,
     for (auto& [table, all] : tables_)
       std::erase_if(all, [&](const auto& set) { return now - set.second.asked_at > kLiveFor; });
     std::erase_if(tables_, [](const auto& table) { return table.second.empty(); });
+    std::erase_if(backlogs_, [&](const auto& set) { return now - set.second.asked_at > kBacklogKnownFor; });
     trimmed_at_ = now;
   }
+  note_backlogs(request, sets, now);
   const PullTerms& terms = request.terms;
   if (!is_live(terms)) return;
   std::map<PaneSetId, Set>& all = tables_[terms.table];
@@ -86,6 +101,46 @@ void OtherShards::note(const PullPanes& request, std::span<const KnownSet> sets,
     set.sealed.begin = wanted.held.range.begin;
     set.sealed_at = origin;
   }
+}
+
+void OtherShards::note_backlogs(const PullPanes& request, std::span<const KnownSet> sets, Instant now) {
+  const PullTerms& terms = request.terms;
+  for (size_t i = 0; const PanesWanted& wanted : request.sets) {
+    const KnownSet& known = sets[i++];
+    const std::pair key(terms.table, wanted.set);
+    if (!is_for_backlog(terms) || terms.is_apart || is_empty(wanted.range) || !wanted.part ||
+        wanted.part->count == terms.shard.count) {
+      backlogs_.erase(key);
+      continue;
+    }
+    const PanesWanted step{.set = wanted.set,
+                           .range = wanted.range,
+                           .is_unprivileged = wanted.is_unprivileged,
+                           .part = wanted.part};
+    backlogs_.insert_or_assign(key, Backlog{{known, step}, terms.priority, now});
+  }
+}
+
+std::vector<OtherShards::Guess> OtherShards::foresee_backlogs(const PullPanes& request,
+                                                              const std::set<partition::TableId>& joined,
+                                                              const Context& context) const {
+  std::vector<Guess> guesses;
+  const std::optional<TimeRange> step = last_step_of(request);
+  if (!step || request.terms.is_apart) return guesses;
+  for (const auto& [key, backlog] : backlogs_) {
+    const auto& [known, last] = backlog.last_step;
+    const Duration reach =
+        kStepsBehindMax * std::max(step->end - step->begin, last.range.end - last.range.begin);
+    if (key.first != request.terms.table || backlog.priority != request.terms.priority ||
+        known.set->joined != joined || known.set->reach > 0us ||
+        context.tuning.is_large(known.compiled_set->recent_cells) || last.range.end >= step->end ||
+        last.range.end < step->begin - reach ||
+        std::ranges::count(request.sets, key.second, &PanesWanted::set) > 0)
+      continue;
+    guesses.push_back(backlog.last_step);
+    guesses.back().wanted.range = {std::max(step->begin, last.range.end), step->end};
+  }
+  return guesses;
 }
 
 std::optional<PanesWanted> OtherShards::seal_of(const Set& set, const PullTerms& terms,
@@ -122,6 +177,7 @@ std::vector<OtherShards::Guess> OtherShards::foresee(const PullPanes& request,
                                                      const Context& context) {
   const Instant now = context.runtime.now();
   const PullTerms& terms = request.terms;
+  if (is_for_backlog(terms)) return foresee_backlogs(request, joined, context);
   const auto table = tables_.find(terms.table);
   std::vector<Guess> guesses;
   if (table == tables_.end() || !is_live(terms)) return guesses;

@@ -1,6 +1,7 @@
 // A shard pulls only the pane sets that it holds, and a scan costs much the same for a few sets as for all.
 // So a leader remembers who has asked for which, and the first pull of a round has it scan for the others
-// too.
+// too. Likewise each step of a backlog is read for the sets that are a few steps behind, or they would stay
+// so, and share nothing.
 //
 // It only guesses what they are about to ask. A wrong guess costs a scan, and changes no answer.
 #pragma once
@@ -47,10 +48,21 @@ class OtherShards {
     std::shared_ptr<const Origin> sealed_at;
   };
 
+  // A set that reads its backlog in steps.
+  struct Backlog {
+    Guess last_step;
+    Priority priority;
+    Instant asked_at;
+  };
+
+  void note_backlogs(const PullPanes& request, std::span<const KnownSet> sets, Instant now);
+  std::vector<Guess> foresee_backlogs(const PullPanes& request, const std::set<partition::TableId>& joined,
+                                      const Context& context) const;
   static const PanesWanted* model_for(const Set& set, std::span<const PanesWanted* const> models);
   static std::optional<PanesWanted> seal_of(const Set& set, const PullTerms& terms, const PanesWanted& model);
 
   std::map<partition::TableId, std::map<PaneSetId, Set>> tables_;
+  std::map<std::pair<partition::TableId, PaneSetId>, Backlog> backlogs_;
   Instant trimmed_at_;
 };
 

@@ -484,6 +484,28 @@ TEST_F(BusyLeader, ReadsTheDeltasOfARefreshOnceForThemToo) {
   EXPECT_EQ(metric("window_changes_scanned_total"), 200);
 }
 
+TEST_F(BusyLeader, ReadsEachStepOfABacklogAlsoForAShardThatIsAStepBehind) {
+  write_within({kBegin - 4min, kBegin}, 400);
+  move_seal_to(kBegin);
+  world->run_for(5s);
+  const auto take_step = [&](uint32_t shard, int step) {
+    const Timestamp from = kBegin - 4min + step * 1min;
+    await(start_pull({.purpose = Purpose::kSeal, .shard = {shard, 8}, .priority = Priority::kScan},
+                     {.range = {from, from + 1min}, .held = {{from, from}}, .part = Shard()},
+                     (shard + 1) * kPane));
+  };
+  take_step(0, 0);
+  take_step(0, 1);
+  take_step(1, 0);
+  take_step(0, 2);
+  take_step(1, 1);
+  take_step(0, 3);
+  const int64_t before = scanned();
+  take_step(1, 2);
+  take_step(1, 3);
+  EXPECT_EQ(scanned(), before);
+}
+
 TEST_F(BusyLeader, LetsHistoryRestWhileSlicesWait) {
   write_within({kBegin - 1h, kBegin}, 4000);
   write_within({kBegin, kBegin + 25s}, 250);

@@ -102,35 +102,63 @@ class SlowMachine : public ClusterTest, public testing::WithParamInterface<int> 
     }
   }
 
+  void form_with_slow_machine() {
+    const auto costs_at = [](int slowness) {
+      return sim::Costs{.cores = 2,
+                        .counted = {{"window_records_scanned_total", 20ms * slowness},
+                                    {"window_changes_scanned_total", 20ms * slowness},
+                                    {"window_cells_merged_total", 2ms * slowness}}};
+    };
+    costs = costs_at(1);
+    costs_of[1] = costs_at(GetParam());
+    view_tuning.busy_slice_records /= 1000;
+    form(12);
+    create({.window = {20s, kSlide}, .keys = {"meter"}});
+    create({.window = {1min, 10s}, .keys = {"district"}});
+    create({.window = {2min, 1min}, .keys = {"tariff"}});
+    subscribe(0, all_views());
+  }
+
+  // How far the watermark has been past the end of a window that had no final yet.
+  Duration latest_final_over(Duration duration) {
+    Duration latest{};
+    for (const Timestamp end = fed_through + duration; fed_through < end;) {
+      feed_with_stragglers(500ms);
+      const Timestamp through = std::max(told[views[0].def->id].final_through, sim::World::kStart);
+      latest = std::max(latest, watermark() - through - kSlide);
+    }
+    return latest;
+  }
+
+  static constexpr Duration kSlide = 5s;
   Timestamp fed_through = sim::World::kStart;
   int64_t meters = 0;
   int64_t stragglers = 0;
 };
 
 TEST_P(SlowMachine, AddsNoScans) {
-  const auto costs_at = [](int slowness) {
-    return sim::Costs{.cores = 2,
-                      .counted = {{"window_records_scanned_total", 20ms * slowness},
-                                  {"window_changes_scanned_total", 20ms * slowness},
-                                  {"window_cells_merged_total", 2ms * slowness}}};
-  };
-  costs = costs_at(1);
-  costs_of[1] = costs_at(GetParam());
-  view_tuning.busy_slice_records /= 1000;
-  form(12);
-  create({.window = {20s, 5s}, .keys = {"meter"}});
-  create({.window = {1min, 10s}, .keys = {"district"}});
-  create({.window = {2min, 1min}, .keys = {"tariff"}});
-  subscribe(0, all_views());
+  form_with_slow_machine();
   feed_with_stragglers(2min);
   EXPECT_LT(metric("window_records_scanned_total"), std::ssize(records) * 11 / 10);
   // Once for the set that seals every 5 s, and once for the others. A shard that lags has its own.
   EXPECT_LT(metric("window_changes_scanned_total"), stragglers * (GetParam() == 1 ? 3 : 4));
-  EXPECT_LE(watermark() - told[views[0].def->id].final_through, GetParam() < 4 ? 10s : 45s);
+  if (GetParam() < 4) EXPECT_LE(latest_final_over(500ms), 5s);
+  // However far behind it is, the others have caught up soon after they take over its roles.
+  nodes[1].machine->kill();
+  feed_with_stragglers(20s);
+  EXPECT_LE(latest_final_over(30s), 5s);
 }
 
-// At a quarter of the speed, it has no time to spare.
-INSTANTIATE_TEST_SUITE_P(Slowness, SlowMachine, testing::Values(1, 3, 4));
+// These nodes have no balancer, which would take the roles of one that is over two thirds busy.
+TEST_P(SlowMachine, LeavesFinalsOnTimeWhileItHasTimeToSpareOrOnceItHasLostItsRoles) {
+  form_with_slow_machine();
+  EXPECT_LE(latest_final_over(30s), 5s);
+  if (GetParam() > 2) nodes[1].machine->kill();
+  EXPECT_LE(latest_final_over(90s), 5s);
+}
+
+// At a quarter of the speed, it has a fifth more work than time.
+INSTANTIATE_TEST_SUITE_P(Slowness, SlowMachine, testing::Values(1, 2, 3, 4));
 
 // With 16 nodes, each of these sets lives on one shard.
 class ScatteredSets : public SlowMachine {};
@@ -281,6 +309,7 @@ class UnevenLeaders : public ClusterTest {
  protected:
   static constexpr Duration kLateness = 30s;
   static constexpr Duration kSlide = 5s;
+  static constexpr Duration kStall = 16s;
 
   void SetUp() override {
     costs = {.cores = 2, .counted = {{"window_records_scanned_total", 70ms}, {"stolen_seconds", 1s}}};
@@ -325,7 +354,7 @@ class UnevenLeaders : public ClusterTest {
       if (!nodes[node].machine->running() || world->elapsed() < spared_until[node]) continue;
       Metrics& metrics = nodes[node].machine->runtime().metrics();
       if (metrics["window_cells_merged_total"] > 0) continue;
-      metrics["stolen_seconds"] += 16;
+      metrics["stolen_seconds"] += kStall / 1s;
       spared_until[node] = world->elapsed() + 35s;
       return;
     }
@@ -375,8 +404,8 @@ TEST_F(UnevenLeaders, LetAMovedMergerCatchUpFromWhatTheyHaveScanned) {
 TEST_F(UnevenLeaders, LetAMovedMergerCatchUpEvenIfItIsAmongTheSlow) {
   run_unevenly_for(40s);
   nodes[std::max<size_t>(merger_of(views[0].def), 1)].machine->kill();
-  // The heirs of a stalled successor's partitions have to read their slices again.
-  EXPECT_LE(run_unevenly_for(1min), 30s);
+  // While the successor's own workers stand still, it can merge nothing.
+  EXPECT_LE(run_unevenly_for(1min), kStall + 5s);
   EXPECT_LE(run_unevenly_for(40s), 2s);
   EXPECT_LT(metric("window_records_scanned_total"), std::ssize(records) * 11 / 10);
   tasks.reset();

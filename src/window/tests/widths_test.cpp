@@ -189,7 +189,7 @@ class Backlogs : public Widths {
   }
 };
 
-// Shards that fall out of step scan apart, as they do in one run of five. Without sharing it takes 5 to 8.
+// A view that comes just after a scan has begun needs one more. Without sharing it takes 5 to 8.
 TEST(SetsOnDifferentShards, ShareTheScansOfTheirBacklogs) {
   std::vector<double> scans;
   scans.reserve(9);
