@@ -68,12 +68,20 @@ class ExportedFile final : public File {
 }  // namespace
 
 std::shared_ptr<const Bytes> fresh_bytes(const Component& component) {
-  return component.folder->storage().fresh_files.find<Bytes>({component.info.file, 0});
+  return component.folder->storage().fresh_files.find<Bytes>({component.info.file, Component::kWrittenPlace});
+}
+
+std::shared_ptr<const Bytes> bytes_in_memory(const Component& component) {
+  if (auto fresh = fresh_bytes(component)) return fresh;
+  return component.folder->storage().fresh_files.find<Bytes>(
+      {component.info.file, Component::kSearchedPlace});
 }
 
 Component::~Component() {
   for (const uint64_t aid : {kFilterPlace, kExcerptPlace})
     folder->storage().search_aids.forget({info.file, aid});
+  for (const uint64_t place : {kWrittenPlace, kSearchedPlace})
+    folder->storage().fresh_files.forget({info.file, place});
   if (!in_manifest) folder->discard(info.file);
 }
 
@@ -91,7 +99,7 @@ Error Component::report_damage(const Error& cause) const {
 }
 
 ComponentReader::Held ComponentReader::read_bytes(uint64_t begin, uint64_t end) {
-  if (!file_ && !fresh_) fresh_ = fresh_bytes(*component_);
+  if (!file_ && !fresh_) fresh_ = bytes_in_memory(*component_);
   Held held{begin};
   if (fresh_) {
     held = {0, *fresh_};
@@ -139,7 +147,7 @@ Bytes ComponentReader::column_bytes(const Index& page, size_t block, uint32_t co
 template <class Decode>
 auto ComponentReader::checked(const Bytes& bytes, Location location, Decode decode) const {
   try {
-    // Fresh bytes are those of which the checksum was made, and have never been on the disk.
+    // Fresh bytes are those of which the checksum was made, or have been checked as a whole.
     if (!fresh_ && checksum(bytes.view()) != location.checksum) {
       throw Error(sqlstate::kDamaged, "the block at byte {} fails its checksum", location.offset);
     }
@@ -178,6 +186,9 @@ void ComponentReader::for_each_block(const std::function<void(const Index&, size
 
 EncodedColumn ComponentReader::open(const Index& page, size_t block, uint32_t column, Type type) {
   if (column >= page.zones.columns.size()) return EncodedColumn(Column::all_null(type, page.rows[block]));
+  if (column < kept_.size() && kept_[column].first == location_of(page, block, column).offset &&
+      kept_[column].second.type == type)
+    return EncodedColumn(kept_[column].second);
   return checked(column_bytes(page, block, column), location_of(page, block, column),
                  [&](const Bytes& bytes) { return EncodedColumn(type, page.rows[block], bytes); });
 }
@@ -193,7 +204,7 @@ EncodedCells ComponentReader::open_cells(const Index& page, size_t block, uint32
 // processor's caches that waits for the one before.
 void ComponentReader::expect_cells(const Index& page, size_t block) {
   constexpr size_t kEndBytes = 512;
-  if (!file_ && !fresh_) fresh_ = fresh_bytes(*component_);
+  if (!file_ && !fresh_) fresh_ = bytes_in_memory(*component_);
   for (uint32_t column = 0; fresh_ && column < page.zones.columns.size(); ++column) {
     const Location location = location_of(page, block, column);
     const size_t bytes = std::min<size_t>(location.size, kEndBytes);
@@ -241,6 +252,12 @@ Column ComponentReader::read_field(const Index& page, size_t block, uint32_t col
 
 Column ComponentReader::read(const Index& page, size_t block, uint32_t column) {
   return open(page, block, column, page.zones.columns[column].type).slice(0, page.rows[block]);
+}
+
+Column ComponentReader::read_and_keep(const Index& page, size_t block, uint32_t column) {
+  if (column >= kept_.size()) kept_.resize(column + 1);
+  kept_[column] = {location_of(page, block, column).offset, read(page, block, column)};
+  return kept_[column].second;
 }
 
 std::shared_ptr<const Column> ComponentReader::read_cached(const Index& page, size_t block, uint32_t column) {

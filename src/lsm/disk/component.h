@@ -15,6 +15,9 @@ struct Component {
   // Of its aids, in Storage::search_aids.
   static constexpr uint64_t kFilterPlace = 0;
   static constexpr uint64_t kExcerptPlace = 1;
+  // Of its bytes, in Storage::fresh_files.
+  static constexpr uint64_t kWrittenPlace = 0;
+  static constexpr uint64_t kSearchedPlace = 1;
 
   Component(std::shared_ptr<Folder> folder, ComponentInfo info, uint64_t generation)
       : folder(std::move(folder)), info(std::move(info)), generation(generation) {}
@@ -39,7 +42,7 @@ struct Component {
   // Those that were looked for in its blocks, since it was last weighed whether it needs a search aid.
   mutable std::atomic<uint64_t> keys_sought = 0;
   mutable std::atomic<uint64_t> keys_found = 0;  // Of those.
-  mutable std::atomic<bool> awaits_filter = false;
+  mutable std::atomic<bool> awaits_aid = false;
   mutable std::atomic<bool> needs_bloom = false;       // KeyFilter::by_series() has been tried in vain.
   mutable std::atomic<Position> passed_by_sweep = 0;   // The last one that found nothing to take out of it.
   mutable std::atomic<bool> gains_no_summary = false;  // So has a summary of a sample.
@@ -54,6 +57,8 @@ using Components = std::vector<ComponentPtr>;
 
 // Its whole file, if that is still in memory from being written. Otherwise null.
 std::shared_ptr<const Bytes> fresh_bytes(const Component& component);
+// Likewise, or if searches keep it there. That may be for long, so whoever checks the disk must not use it.
+std::shared_ptr<const Bytes> bytes_in_memory(const Component& component);
 
 // Opens the file only when it must, and checks all that it reads. Throws kDamaged or kIo.
 class ComponentReader {
@@ -95,6 +100,8 @@ class ComponentReader {
   // One stored column of a block, decoded. The second goes through the cache.
   Column read(const Index& page, size_t block, uint32_t column);
   std::shared_ptr<const Column> read_cached(const Index& page, size_t block, uint32_t column);
+  // As read(). Until it is called for that column of another block, open() need not decode it again.
+  Column read_and_keep(const Index& page, size_t block, uint32_t column);
   // Values that are outside the blocks. Unless `held` has them, it gets so many bytes from their start.
   EncodedColumn open_at(Location location, Type type, size_t rows, Held& held, size_t bytes);
   // These start fetching an index, and a column of the page's blocks from `begin` up to `end`.
@@ -113,7 +120,8 @@ class ComponentReader {
   std::optional<size_t> sweep_bytes_;
   std::shared_ptr<File> file_;
   std::shared_ptr<const Bytes> fresh_;
-  std::vector<Held> held_;  // By column. In a sweep there is one for all.
+  std::vector<Held> held_;                         // By column. In a sweep there is one for all.
+  std::vector<std::pair<uint64_t, Column>> kept_;  // By column, with its offset in the file.
   size_t ahead_end_ = 0;
   std::optional<FieldPicker> last_field_;
   uint64_t last_field_offset_ = 0;

@@ -235,7 +235,7 @@ ComponentPtr ComponentWriter::finish() {
   Storage& storage = component_->folder->storage();
   if (whole &&
       whole->size() <= std::min(storage.tuning.fresh_file_bytes_max, storage.fresh_files.bytes_max() / 4)) {
-    storage.fresh_files.put({component_->info.file, 0}, *whole, whole->size());
+    storage.fresh_files.put({component_->info.file, Component::kWrittenPlace}, *whole, whole->size());
   }
 
   BatchBuilder key_range(order_types(shape_));

@@ -225,19 +225,35 @@ KeyFilter::Pointer add_filter(const ComponentPtr& component, const Shape& shape)
   return filter;
 }
 
-void add_filter_later(const ComponentPtr& component, const Shape& shape) {
-  if (component->awaits_filter.exchange(true)) return;
-  auto add = [weak = std::weak_ptr(component), shape] {
+// Files that are in use do not make way, or they would be read in turn without end.
+bool has_room_for_file(const Component& component) {
+  Cache& files = component.folder->storage().fresh_files;
+  return component.info.bytes <= files.bytes_max() / 2 && !files.is_too_busy_for(component.info.bytes);
+}
+
+// A key's row takes a read of each column of its block, which is most of what a search by the file costs.
+void hold_file(const ComponentPtr& component) {
+  if (!has_room_for_file(*component)) return;
+  Storage& storage = component->folder->storage();
+  const size_t size = component->info.bytes;
+  storage.fresh_files.put({component->info.file, Component::kSearchedPlace},
+                          export_file(component)->read(0, size), size);
+  ++storage.runtime.metrics()["lsm_files_held_total"];
+}
+
+void add_aid_later(const ComponentPtr& component, std::function<void(const ComponentPtr&)> make) {
+  if (component->awaits_aid.exchange(true)) return;
+  auto add = [weak = std::weak_ptr(component), make = std::move(make)] {
     const ComponentPtr component = weak.lock();
     if (!component) return;
     try {
-      add_filter(component, shape);
+      make(component);
     } catch (const Error& error) {
       // The searches go on without it, and the tree has been told of any damage.
       note_if_unexpected(component->folder->storage().runtime.metrics(), error,
                          {sqlstate::kDamaged, sqlstate::kIo});
     }
-    component->awaits_filter = false;
+    component->awaits_aid = false;
   };
   Runtime& runtime = component->folder->storage().runtime;
   runtime.post([&runtime, add = std::move(add)] { runtime.submit(Priority::kScan, add, [] {}); });
@@ -245,6 +261,7 @@ void add_filter_later(const ComponentPtr& component, const Shape& shape) {
 
 // Searches one component in the cheapest way that is at hand. When looking in its blocks has cost as much as
 // reading them all, it is read to make an aid: a filter if the keys are mostly new, and otherwise an excerpt.
+// If they are too few or too scattered for that, the file itself is kept in memory.
 class Search {
  public:
   Search(const ComponentPtr& component, std::span<const uint32_t> order, Sought& sought, Rows keys)
@@ -264,7 +281,9 @@ class Search {
     if (!keys_.empty() && has_paid_for_an_aid()) {
       const bool needs_filter = (!filter || !filter->is_bloom()) && are_mostly_new();
       component_->keys_sought = component_->keys_found = 0;
-      if (!needs_filter || !make_filter()) make_excerpt();
+      const bool is_aided = (needs_filter && make_filter()) || make_excerpt();
+      if (!is_aided && !bytes_in_memory(*component_) && has_room_for_file(*component_))
+        add_aid_later(component_, hold_file);
     }
     component_->keys_sought += keys_.size();
     component_->keys_found += BlockSearch(component_, order_, sought_).run(keys_);
@@ -309,7 +328,7 @@ class Search {
   // The senders of a few keys do not wait while a large component is read. Returns false if no filter fits.
   bool make_filter() {
     if (component_->info.rows / storage_.tuning.block_rows > kQuickBlocks + 4 * keys_.size()) {
-      add_filter_later(component_, sought_.shape);
+      add_aid_later(component_, [shape = sought_.shape](const ComponentPtr& one) { add_filter(one, shape); });
       return true;
     }
     const KeyFilter::Pointer filter = add_filter(component_, sought_.shape);
@@ -317,22 +336,23 @@ class Search {
     return filter != nullptr;
   }
 
-  // Not for a trickle of repeats, nor for keys that are scattered over time.
-  void make_excerpt() {
-    if (keys_.size() < storage_.tuning.block_rows / 128) return;
+  // Returns false for a trickle of repeats, and for keys that are scattered over time.
+  bool make_excerpt() {
+    if (keys_.size() < storage_.tuning.block_rows / 128) return false;
     std::vector<int64_t> times;
     for (const uint32_t key : keys_) times.push_back(sought_.times()[key]);
     const auto first = times.begin() + times.size() / 64;  // A few stragglers are left to the blocks.
     std::ranges::nth_element(times, first);
     const size_t bytes = aids_.bytes_max() / std::max<size_t>(aids_.size() + 2, 6);
     const TimeRange time = Excerpt::stretch_from(timestamp(*first), component_->info, sought_.shape, bytes);
-    if (2 * rows_within(times, time).size() < times.size()) return;
+    if (2 * rows_within(times, time).size() < times.size()) return false;
 
     aids_.forget(Excerpt::place_of(*component_));
     std::optional<Excerpt> excerpt = Excerpt::read(component_, sought_.shape, time, bytes);
-    if (!excerpt) return;
+    if (!excerpt) return false;
     ++storage_.runtime.metrics()["lsm_excerpts_total"];
     use(*aids_.get<Excerpt>(Excerpt::place_of(*component_), [&] { return std::move(*excerpt); }));
+    return true;
   }
 
   const ComponentPtr& component_;

@@ -41,13 +41,13 @@ void TombstoneReader::visit(const KeyRange& range, const TombstoneRun::Visit& vi
     if (!may_have(*root, entry, range)) continue;
     const std::shared_ptr<const Index> page = reader_.page(*root, entry);
     for (size_t number = 0; number < page->size(); ++number) {
-      if (may_have(*page, number, range)) block(*page, number).visit(range, visit);
+      if (may_have(*page, number, range)) last_row_ = block(*page, number).visit(range, visit, last_row_);
     }
   }
 }
 
 HiddenInComponent::HiddenInComponent(const Tombstones& tombstones, const ComponentInfo& records)
-    : recent_(tombstones.recent), applied_(records.tombstones_applied) {
+    : recent_(tombstones.recent), last_rows_(recent_->runs.size()), applied_(records.tombstones_applied) {
   for (const ComponentPtr& file : *tombstones.stored) {
     if (file->info.may_hide(records)) stored_.emplace_back(file);
   }
@@ -65,7 +65,8 @@ Rows HiddenInComponent::within(const KeyRange& range, const std::function<Batch(
     next += gallop(keys.rows - next, [&](size_t i) { return compare(next + i) < 0; });
     if (next < keys.rows && compare(next) == 0) hidden.push_back(next);
   };
-  for (const TombstoneRun& run : recent_->runs) run.visit(range, apply);
+  for (size_t i = 0; i < last_rows_.size(); ++i)
+    last_rows_[i] = recent_->runs[i].visit(range, apply, last_rows_[i]);
   for (TombstoneReader& file : stored_) file.visit(range, apply);
   std::ranges::sort(hidden);
   hidden.erase(std::ranges::unique(hidden).begin(), hidden.end());
@@ -111,7 +112,8 @@ Rows HiddenInComponent::in_block(ComponentReader& reader, const Shape& shape, si
   }
   const auto read_keys = [&] {
     Batch keys{.rows = blocks->rows[block]};
-    for (const uint32_t column : shape.order()) keys.columns.push_back(reader.read(*blocks, block, column));
+    for (const uint32_t column : shape.order())
+      keys.columns.push_back(reader.read_and_keep(*blocks, block, column));
     return keys;
   };
   return union_of(within(range, read_keys),

@@ -28,6 +28,7 @@ class TombstoneReader {
   ComponentReader reader_;
   std::optional<TombstoneRun> last_block_;
   uint64_t last_offset_ = 0;
+  size_t last_row_ = 0;  // At which a range began.
 };
 
 // Finds the rows of a component that are hidden. Use it on one thread at a time. Throws as ComponentReader
@@ -50,6 +51,7 @@ class HiddenInComponent {
   Rows within(const KeyRange& range, const std::function<Batch()>& read_keys);
 
   std::shared_ptr<const TombstoneView> recent_;
+  std::vector<size_t> last_rows_;  // Of each of its runs: that at which the last block began.
   std::vector<TombstoneReader> stored_;
   Position applied_;
 };

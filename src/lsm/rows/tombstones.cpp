@@ -67,23 +67,32 @@ Bytes TombstoneRun::hashes() const {
   return identity_hashes(rows_, columns, columns.back());
 }
 
-void TombstoneRun::visit(const KeyRange& range, const Visit& visit) const {
+size_t TombstoneRun::visit(const KeyRange& range, const Visit& visit, size_t hint) const {
   const auto compare = [&](size_t row, KeyAt key) {
     return compare_keys(keys(), row, key.keys->columns, key.row);
   };
-  size_t row = 0;
+  const auto is_before = [&](size_t at) {
+    const TimeRange period = period_of(at);
+    return period.end <= range.time.begin ||
+           (period.begin <= range.time.begin && compare(at, range.first) < 0);
+  };
+  size_t row = hint > 0 && hint <= size() && is_before(hint - 1) ? hint : 0;
   const auto skip_while = [&](auto holds) {
     row += gallop(size() - row, [&](size_t i) { return holds(row + i); });
   };
-  skip_while([&](size_t at) { return period_of(at).end <= range.time.begin; });
+  skip_while(is_before);
+  const size_t first = row;
   while (row < size() && period_of(row).begin < range.time.end) {
-    const auto is_in_period = [&, period = period_of(row)](size_t at) { return period_of(at) == period; };
+    const TimeRange period = period_of(row);
+    const auto is_in_period = [&](size_t at) { return period_of(at) == period; };
     skip_while([&](size_t at) { return is_in_period(at) && compare(at, range.first) < 0; });
     for (; row < size() && is_in_period(row) && (!range.last || compare(row, *range.last) <= 0); ++row) {
       if (range.time.contains(timestamp(times().as<int64_t>()[row]))) visit(*this, row);
     }
+    if (period.end >= range.time.end) break;
     skip_while(is_in_period);
   }
+  return first;
 }
 
 }  // namespace millrace::lsm

@@ -61,7 +61,8 @@ class TombstoneRun {
   // As identity_hashes().
   Bytes hashes() const;
 
-  void visit(const KeyRange& range, const Visit& visit) const;
+  // Returns the row at which the range begins. With that as `hint`, a range that follows it is found sooner.
+  size_t visit(const KeyRange& range, const Visit& visit, size_t hint = 0) const;
 
  private:
   Batch rows_;

@@ -351,6 +351,66 @@ TEST_F(TreeTest, AResendInOrderOfTimeReadsAComponentFewTimes) {
   EXPECT_LT(replica.metric("lsm_keys_read_total"), 1000);
 }
 
+// One merged component, in which corrections look for one record at a time.
+class ScatteredKeys : public testing::Test {
+ protected:
+  void load(size_t memory_bytes) {
+    replica.emplace(world, "a:1", Tuning(), sim::MachineOptions{.memory_bytes = memory_bytes});
+    for (int64_t second = 0; second < 100; second += 10) {
+      std::ranges::copy(readings(second, 10'000), std::back_inserter(written));
+      replica->write(readings(second, 10'000));
+    }
+    replica->persist();
+    world.run_for(5min);
+    ASSERT_EQ(replica->tree->stats().components, 1);
+  }
+
+  void correct(size_t count) {
+    for (; count > 0; --count, world.run_for(100ms)) {
+      Records two{written[random.below(written.size())], written[random.below(written.size())]};
+      two[1].value = 7;
+      ASSERT_THAT(find(replica->tree->disk_snapshot(), batch_of(two)),
+                  testing::ElementsAre(Verdict::kSame, Verdict::kDifferent));
+    }
+  }
+
+  sim::World world;
+  sim::Random random{1};
+  std::optional<Replica> replica;
+  Records written;
+};
+
+TEST_F(ScatteredKeys, AreFoundInMemoryForAsLongAsTheyCome) {
+  load(256 << 20);
+  correct(5);
+  EXPECT_EQ(replica->metric("lsm_files_held_total"), 0);
+  correct(1000);
+  EXPECT_EQ(replica->metric("lsm_files_held_total"), 1);
+  flip_bit_in_a_component(*replica);
+  EXPECT_EQ(scan(replica->tree->snapshot()), sorted(written));
+  world.run_for(1min);
+  EXPECT_THROW(scan(replica->tree->snapshot()), Error);
+}
+
+TEST_F(ScatteredKeys, HideNoDamageFromThoseWhoCheckTheFile) {
+  load(256 << 20);
+  correct(100);
+  ASSERT_EQ(replica->metric("lsm_files_held_total"), 1);
+  flip_bit_in_a_component(*replica);
+  const std::shared_ptr<File> file = replica->tree->export_durable().files.at(0);
+  EXPECT_THROW(file->read(0, file->size()), Error);
+}
+
+TEST_F(ScatteredKeys, HaveNoDamagedFileKeptInMemory) {
+  load(256 << 20);
+  flip_bit_in_a_component(*replica);
+  // The first block has the damage.
+  std::erase_if(written, [](const Record& record) { return record.sensor < "s05000"; });
+  for (size_t i = 0; i < 100 && replica->damage_reports == 0; ++i) correct(1);
+  EXPECT_EQ(replica->damage_reports, 1);
+  EXPECT_EQ(replica->metric("lsm_files_held_total"), 0);
+}
+
 TEST_F(TreeTest, ABucketIsNotMergedWhileRowsAreOwedToIt) {
   leader.tree->flush_before(timestamp(0));
   for (int64_t second = 0; second < 1500; second += 10) {
