@@ -54,6 +54,7 @@ void scale(std::span<U> values, U factor, U low) {
 template <class T>
 Buffer get_packed(size_t count, Reader& in) {
   const auto [lanes, width, base] = get_lanes<Unsigned<T>>(count, in);
+  prefetch(lanes, BitPacking<Unsigned<T>>::bytes(count, width));
   Buffer values = uninitialised<T>(count);
   BitPacking<Unsigned<T>>::unpack(lanes, base, width, as_unsigned<T>(values));
   return values;
@@ -124,6 +125,7 @@ Buffer get_varied(size_t count, Reader& in, Finish finish) {
   const size_t lane_bits =
       vectorized([widths] { return std::accumulate(widths.begin(), widths.end(), size_t{0}); });
   const char* packed = in.view(Packing::bytes_for(lane_bits)).data();
+  prefetch(packed, Packing::bytes_for(lane_bits));
   Buffer values = uninitialised<T>(count);
   Packing::unpack_varied(
       packed, 0, [widths](size_t step) { return widths[step]; }, as_unsigned<T>(values), 0,
@@ -235,6 +237,7 @@ template <class T>
 Bytes PackedIntegers<T>::read(size_t begin, size_t end) const {
   constexpr size_t kLanes = BitPacking<U>::kLanes;
   const size_t first = begin / kLanes * kLanes;
+  millrace::prefetch(lanes_ + BitPacking<U>::offset_of(first, width_), (end - first) * width_ / 8);
   const Buffer buffer = uninitialised<T>(end - first);
   const std::span<U> values = elements<U>(buffer);
   BitPacking<U>::unpack(lanes_, base_, width_, values, first / kLanes);
@@ -260,12 +263,14 @@ Buffer decode_row_numbers(size_t rows, Reader& in) {
   const size_t count = in.get<uint32_t>();
   check_encoding(count <= rows);
   Buffer numbers = get<int32_t>(count, Encoding::kPacked, in);
-  uint64_t next = 0;
-  for (uint32_t& number : elements<uint32_t>(numbers)) {
-    next += uint64_t{number} + 1;
-    number = next - 1;
-  }
-  check_encoding(next <= rows);
+  if (count == 0) return numbers;
+  const uint64_t end = vectorized([gaps = elements<uint32_t>(numbers)] {
+    uint64_t sum = gaps.size();
+    for (uint32_t& gap : gaps) sum += gap++;
+    return sum;
+  });
+  check_encoding(end <= rows);
+  RunningSum<uint32_t>::apply(UINT32_MAX, elements<uint32_t>(numbers));
   return numbers;
 }
 
