@@ -9,6 +9,7 @@ namespace {
 // If one row in a hundred is taken out, one cell in a million loses all three.
 constexpr size_t kPlaces = 3;
 constexpr int64_t kWorst = INT64_MAX;
+constexpr size_t kPrefetchedCells = 16;
 
 // It has the count of every key up to its bound. The places in use come first, and the others hold the bound.
 struct Podium {
@@ -19,10 +20,11 @@ struct Podium {
   // Whether nothing has been taken out of it, so that it simply has the best keys. Nearly all are so.
   bool is_plain() const {
     bool holds = true;
-    for (size_t place = 0; place < kPlaces; ++place)
-      holds &= static_cast<int>(counts[place] >= 0) &
-               static_cast<int>((counts[place] == 0) == (keys[place] == kWorst));
+    for (size_t place = 0; place < kPlaces; ++place) holds &= is_plain(keys[place], counts[place]);
     return holds;
+  }
+  static bool is_plain(int64_t key, int64_t count) {
+    return (static_cast<int>(count >= 0) & static_cast<int>((count == 0) == (key == kWorst))) != 0;
   }
 
   // Only if it is plain. Which place a key takes cannot be foreseen, so there is no branch.
@@ -46,8 +48,11 @@ struct Podium {
     }
   }
 
-  [[gnu::always_inline]] void add(int64_t key) {
-    key != kWorst&& is_plain() ? insert(key, 1) : add({{key, kWorst, kWorst}, {1}}, 1);
+  // Only if both are plain. Most cells of a delta have one key.
+  [[gnu::always_inline]] void insert(const Podium& other) {
+    insert(other.keys[0], other.counts[0]);
+    if (other.keys[1] > bound() || other.counts[1] == 0) return;
+    for (size_t place = 1; place < kPlaces; ++place) insert(other.keys[place], other.counts[place]);
   }
 
   void add(const Podium& other, int64_t sign) {
@@ -57,10 +62,7 @@ struct Podium {
       for (int64_t& count : counts) count *= sign;
       return;
     }
-    if (sign > 0 && is_plain() && other.is_plain()) {
-      for (size_t place = 0; place < kPlaces; ++place) insert(other.keys[place], other.counts[place]);
-      return;
-    }
+    if (sign > 0 && is_plain() && other.is_plain()) return insert(other);
     const int64_t limit = std::min(bound(), other.bound());
     Podium sum;
     size_t used = 0;
@@ -111,27 +113,35 @@ class RunnersUp final : public Cells {
     const auto slots = inputs.columns[0].as<Slot>();
     const char* const nulls = null_flags(inputs.columns[0]);
     Podium* const cells = cells_.data();
-    // The first step has no branch on a cell, so its misses of the cache overlap.
-    with_null_test(nulls, [&](auto is_null) {
-      vectorized(
-          [=, inversion = inversion_, slot = slots.data(), count = slots.size(), group = groups.data()] {
-            for (size_t first = 0; first < count; first += kMaskRows) {
-              uint64_t contenders = mask_where(first, count, [=](size_t row) {
-                const bool is_good = to_key(slot[row], inversion) <= cells[group[row]].bound();
-                return is_null(row) ? false : is_good;
-              });
-              for (; contenders != 0; contenders &= contenders - 1) {
-                const size_t row = first + std::countr_zero(contenders);
-                cells[group[row]].add(to_key(slot[row], inversion));
-              }
-            }
-          });
-    });
+    std::array<int64_t, kMaskRows> keys;
+    std::array<int64_t, kMaskRows> bounds;
+    for (size_t first = 0; first < slots.size(); first += kMaskRows) {
+      const size_t count = std::min(kMaskRows, slots.size() - first);
+      const uint32_t* const group = groups.data() + first;
+      // A loop that only loads has many misses of the cache under way at once. A vector's gather has fewer.
+#pragma clang loop vectorize(disable) unroll_count(8)
+      for (size_t i = 0; i < count; ++i) bounds[i] = cells[group[i]].bound();
+      uint64_t contenders = with_null_test(nulls, [&](auto is_null) {
+        return vectorized([=, inversion = inversion_, slot = slots.data() + first, key = keys.data(),
+                           bound = bounds.data()] {
+          for (size_t i = 0; i < count; ++i) key[i] = to_key(slot[i], inversion);
+          return mask_where(0, count,
+                            [=](size_t i) { return is_null(first + i) ? false : key[i] <= bound[i]; });
+        });
+      });
+      for (; contenders != 0; contenders &= contenders - 1) {
+        const size_t i = std::countr_zero(contenders);
+        Podium& cell = cells[group[i]];
+        are_plain_ &= keys[i] != kWorst;
+        are_plain_ ? cell.insert(keys[i], 1) : cell.add({{keys[i], kWorst, kWorst}, {1}}, 1);
+      }
+    }
   }
 
   // An extreme says nothing of the values behind it, so it is a bound. Its count may be too low, which can
   // only make the cell finish as NULL.
   void add_totals(const Column& extremes, RowSpan groups) override {
+    are_plain_ = false;
     for_each_value(extremes, [&, slots = extremes.as<Slot>()](size_t row) {
       const int64_t key = to_key(slots[row]);
       cells_[groups[row]].add({{key, key, key}, {1}}, 1);
@@ -139,13 +149,30 @@ class RunnersUp final : public Cells {
   }
 
   void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
-    const std::vector<Podium>& others = static_cast<const RunnersUp&>(from).cells_;
-    mapping.for_each([&](size_t to, size_t source) {
-      // As when cells are taken out of a pane.
-      const bool copies = direction == Direction::kAdd && cells_[to].is_blank(0);
-      copies ? void(cells_[to] = others[source])
-             : cells_[to].add(others[source], std::to_underlying(direction));
-    });
+    const auto& other = static_cast<const RunnersUp&>(from);
+    are_plain_ &= other.are_plain_ && direction == Direction::kAdd;
+    Podium* const cells = cells_.data();
+    const Podium* const others = other.cells_.data();
+    for (size_t first = 0; first < mapping.count; first += kPrefetchedCells) {
+      const size_t end = std::min(mapping.count, first + kPrefetchedCells);
+      const auto target = [&](size_t i) -> Podium& { return cells[mapping.to ? mapping.to[i] : i]; };
+      const auto source = [&](size_t i) -> const Podium& {
+        return others[mapping.from ? mapping.from[i] : i];
+      };
+      // The branches below are often mispredicted, so their misses of the cache would follow one another.
+      for (size_t i = end; i < std::min(mapping.count, end + kPrefetchedCells); ++i) {
+        prefetch_ends(target(i));
+        prefetch_ends(source(i));
+      }
+      for (size_t i = first; i < end; ++i) {
+        Podium& cell = target(i);
+        if (direction == Direction::kAdd && cell.is_blank(0)) {
+          cell = source(i);  // As when cells are taken out of a pane.
+        } else {
+          are_plain_ ? cell.insert(source(i)) : cell.add(source(i), std::to_underlying(direction));
+        }
+      }
+    }
   }
 
   // No result depends on it, so it gives no reason to keep a cell.
@@ -163,16 +190,31 @@ class RunnersUp final : public Cells {
                 saved.size() % kPlaces == 0);
     const auto slots = saved.as<Slot>();
     const size_t cell_count = groups ? groups->size() : slots.size() / kPlaces;
-    cells_.reserve(cell_count);
-    const char* const nulls = null_flags(saved);
-    for (size_t cell = 0; cell < cell_count; ++cell) {
-      Podium podium;
-      for (size_t place = 0, i = (groups ? (*groups)[cell] : cell) * kPlaces; place < kPlaces; ++place, ++i) {
-        podium.keys[place] = nulls != nullptr && nulls[i] != 0 ? kWorst : to_key(slots[i]);
-        podium.counts[place] = counts.as<int64_t>()[i];
+    cells_.resize(cell_count);
+    with_null_test(null_flags(saved), [&](auto is_null) {
+      const int64_t* const all_counts = counts.as<int64_t>().data();
+      const int64_t inversion = inversion_;
+      bool are_plain = true;
+      for (size_t cell = 0; Podium& podium : cells_) {
+        const size_t first = (groups ? (*groups)[cell] : cell) * kPlaces;
+#pragma unroll
+        for (size_t place = 0; place < kPlaces; ++place) {
+          const int64_t value = to_key(slots[first + place], inversion);
+          const int64_t key = __builtin_unpredictable(is_null(first + place)) ? kWorst : value;
+          const int64_t count = all_counts[first + place];
+          podium.keys[place] = key;
+          podium.counts[place] = count;
+          are_plain &= Podium::is_plain(key, count);
+        }
+        ++cell;
       }
-      cells_.push_back(podium);
-    }
+      are_plain_ = are_plain;
+    });
+  }
+
+  static void prefetch_ends(const Podium& cell) {
+    __builtin_prefetch(&cell.keys.front());
+    __builtin_prefetch(&cell.counts.back());
   }
 
   [[gnu::always_inline]] static int64_t to_key(Slot value, int64_t inversion) {
@@ -206,6 +248,7 @@ class RunnersUp final : public Cells {
   Type type_;
   int64_t inversion_;
   std::vector<Podium> cells_;
+  bool are_plain_ = true;  // If so, no cell need be asked.
 };
 
 bool is_extreme(const State& state) {
