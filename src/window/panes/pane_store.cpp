@@ -5,6 +5,7 @@
 
 #include "base/finalized.h"
 #include "column/flags.h"
+#include "column/kernels.h"
 #include "expr/columns.h"
 
 namespace millrace::window {
@@ -40,6 +41,19 @@ PackedPane hidden_cells_of(const Pane& pane, const Batch& keys) {
           .cell_count = static_cast<uint32_t>(pane.hidden.size()),
           .cells = Bytes::copy_of(cells.view()),
           .id = pane.hidden_id};
+}
+
+// A view takes the groups of a few classes. If those are neighbours, it reads few blocks of a packed pane,
+// and few cache lines of a sum. Most groups come with the first large panes, so small ones are not looked at.
+void number_by_class(const Batch& keys, expr::GroupTable& table) {
+  if (keys.rows * kSortedSparseness < table.size()) return;
+  Rows groups;
+  table.find(keys, groups);
+  const Batch added =
+      keys.take(rows_where(keys.rows, [known = groups.data()](size_t i) { return known[i] == kNoGroup; }));
+  if (added.rows < 2) return;
+  const SortKey by_class{static_cast<uint32_t>(keys.columns.size() - 1)};
+  table.assign(added.take(sorted_rows(added, {&by_class, 1})), groups);
 }
 
 }  // namespace
@@ -280,7 +294,9 @@ Pane PaneStore::unpack(const PackedPane& packed) {
     pane.packed = std::make_shared<PackedCells>(blank_, packed.cells, packed.cell_count, groups_);
   } else {
     const auto states = std::make_shared<States>(*blank_);
-    groups_.assign(unpack_cells(packed, *states), pane.loose.groups);
+    const Batch keys = unpack_cells(packed, *states);
+    if (set_->def.has_class_key()) number_by_class(keys, groups_);
+    groups_.assign(keys, pane.loose.groups);
     pane.loose.states = states;
   }
   return pane;

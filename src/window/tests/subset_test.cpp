@@ -7,7 +7,7 @@
 #include "column/flags.h"
 #include "expr/columns.h"
 #include "window/panes/block_memo.h"
-#include "window/panes/pane.h"
+#include "window/panes/subset.h"
 #include "window/tests/model.h"
 
 namespace millrace::window {
@@ -113,6 +113,27 @@ TEST(BlockMemo, ThreadsThatShareOneEachReadTheirOwnVersionOfAPane) {
     EXPECT_GT(memo.memory_bytes(), 0);
     EXPECT_LE(memo.memory_bytes(), bytes_max);
   }
+}
+
+TEST(Subsets, OfAClassAreNeighboursHoweverTheirCellsCame) {
+  PaneSetDef def{
+      .windows = {{10s, 10s}},
+      .classes = classes_for(std::vector<Terms>{{compare("load", ">", "10")}, {compare("load", ">", "20")}}),
+      .keys = {expr::column(0, expr::kBigint)}};
+  expr::plan_aggregate({"max", {expr::column(0, expr::kBigint)}}, def.states, 0);
+  ColumnBuilder keys(expr::kBigint);
+  ColumnBuilder classes(expr::kInteger);
+  for (int64_t key = 0; key < kGroups; ++key) {
+    keys.add(key);
+    classes.add(static_cast<int32_t>(key % 2));
+  }
+  PaneStore store(std::make_shared<PaneSet>(def));
+  store.add(std::array{pack({Timestamp(), Timestamp(10s)}, kGroups, {{keys.view(), classes.view()}, kGroups},
+                            cells_of(expr::all_rows(kGroups)))});
+  const SharedPanes panes = store.snapshot();
+  EXPECT_EQ(groups_of_classes(*panes, {1, 0}), expr::all_rows(kGroups / 2));
+  const LooseCells cells = panes->list[0]->unpacked();
+  EXPECT_EQ((*cells.states)[0].finish().values, panes->keys.columns[0].take(cells.groups).values);
 }
 
 }  // namespace
