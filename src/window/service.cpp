@@ -8,6 +8,7 @@
 #include "window/definition/stacking.h"
 #include "window/export/compaction.h"
 #include "window/export/frozen_windows.h"
+#include "window/merging/change_caller.h"
 #include "window/merging/shard_host.h"
 #include "window/overload/governor.h"
 #include "window/read/readers.h"
@@ -151,6 +152,7 @@ class Service::Impl {
         context(catalog, views, partitions, router, tuning),
         pane_server(context),
         shards(context, [this] { return context.readers ? context.readers->finals_behind() : Duration(); }),
+        change_caller(context),
         governor(context),
         channels(context),
         backlog(context.runtime, context.tuning),
@@ -243,6 +245,7 @@ class Service::Impl {
   Context context;
   PaneServer pane_server;
   ShardHost shards;
+  ChangeCaller change_caller;
   Governor governor;
   Channels channels;
   Backlog backlog;

@@ -88,10 +88,10 @@ void add_messages(Description& description) {
   description.add_messages<
       window::RewriteWindows, window::ListNeededRows, window::DropOtherRows, window::Follow, window::Nudge,
       window::ReadWindows, window::ReadPage, window::GetLayout, window::LayoutChanged, window::CopyPanes,
-      window::ShedLoad, window::DescribeShard, window::PurgePanes, window::ReadHeads, window::ReadSavedRows,
-      window::PullPanes, window::GatherPanes, window::SurveyRecords, window::GatherSurveys,
-      window::FetchPinnedVersion, window::WarnOfFrozenWindows, window::PurgeSubscribers,
-      window::NoteReadingCosts, window::ListReadingCosts>();
+      window::ShedLoad, window::TakeChanges, window::DescribeShard, window::PurgePanes, window::ReadHeads,
+      window::ReadSavedRows, window::PullPanes, window::GatherPanes, window::SurveyRecords,
+      window::GatherSurveys, window::FetchPinnedVersion, window::WarnOfFrozenWindows,
+      window::PurgeSubscribers, window::NoteReadingCosts, window::ListReadingCosts>();
 }
 
 }  // namespace millrace::layouts

@@ -19,11 +19,13 @@ constexpr size_t kSlowdownsMax = 256;
 }  // namespace
 
 AdmissionQueue::AdmissionQueue(Runtime& runtime, Shortage shortage, Pressure pressure,
-                               std::function<bool()> is_stuck, FeedScheduler::FinalsAreLate finals_are_late)
+                               std::function<bool()> is_stuck, FeedScheduler::FinalsAreLate finals_are_late,
+                               std::function<bool()> takes_late_rows)
     : runtime_(runtime),
       shortage_(std::move(shortage)),
       pressure_(std::move(pressure)),
       is_stuck_(std::move(is_stuck)),
+      takes_late_rows_(std::move(takes_late_rows)),
       feed_scheduler_(std::move(finals_are_late)),
       charge_(runtime.memory()) {}
 
@@ -39,11 +41,9 @@ Task<AdmissionQueue::Place> AdmissionQueue::admit(Request request, std::function
   const uint64_t number = ++last_number_;
   Place place;
   const Future<> answered(runtime_);
-  // Its way here may have taken as long again.
-  feed_scheduler_.add(request.feed,
-                      {number, request.working_bytes, request.time, runtime_.now() - 2 * request.age});
   waiting_bytes_ += request.waiting_bytes;
   waiters_.emplace(number, Waiter{std::move(request), runtime_.now(), &place, answered});
+  line_up(number);
   let_in();
   if (place) co_return place;
 
@@ -58,6 +58,14 @@ Task<AdmissionQueue::Place> AdmissionQueue::admit(Request request, std::function
   const std::shared_ptr<void> waiting = on_release([this, number] { stop_waiting(number); });
   co_await answered;
   co_return place;
+}
+
+void AdmissionQueue::line_up(uint64_t number) {
+  const Waiter& waiter = waiters_.at(number);
+  const Request& request = waiter.request;
+  // Its way here may have taken as long again.
+  feed_scheduler_.add(request.feed,
+                      {number, request.working_bytes, request.time, waiter.arrived_at - 2 * request.age});
 }
 
 void AdmissionQueue::dismiss(TableId table) {
@@ -78,11 +86,16 @@ std::optional<Cause> AdmissionQueue::why_full() const {
   return std::nullopt;
 }
 
-Cause AdmissionQueue::why_waiting(const FeedKey& feed) const {
-  return feed_scheduler_.reined_by(feed).value_or(why_full().value_or(Cause::kEarlierWrites));
+Cause AdmissionQueue::why_waiting(uint64_t number) const {
+  if (held_.contains(number)) return Cause::kFinals;
+  return feed_scheduler_.reined_by(waiters_.at(number).request.feed)
+      .value_or(why_full().value_or(Cause::kEarlierWrites));
 }
 
 void AdmissionQueue::let_in() {
+  if (!held_.empty() && takes_late_rows_()) {
+    for (const uint64_t number : std::exchange(held_, {})) line_up(number);
+  }
   while (!waiters_.empty() && !why_full() && let_one_in()) {
   }
   account();
@@ -96,6 +109,10 @@ bool AdmissionQueue::let_one_in() {
   const Instant now = runtime_.now();
   const std::optional<uint64_t> number = feed_scheduler_.take(now);
   if (!number) return false;
+  if (waiters_.at(*number).request.is_late && !takes_late_rows_()) {
+    held_.insert(*number);
+    return true;
+  }
   const Waiter waiter = std::move(waiters_.extract(*number).mapped());
   const Request& request = waiter.request;
   waiting_bytes_ -= waiter.held_bytes();
@@ -112,6 +129,7 @@ bool AdmissionQueue::let_one_in() {
 void AdmissionQueue::stop_waiting(uint64_t number) {
   const auto waiter = waiters_.extract(number);
   if (!waiter) return;
+  held_.erase(number);
   feed_scheduler_.withdraw(waiter.mapped().request.feed, number);
   waiting_bytes_ -= waiter.mapped().held_bytes();
   waiter.mapped().answered.set();
@@ -170,7 +188,7 @@ void AdmissionQueue::watch() {
   });
   unclaimed.clear();
 
-  const Cause cause = waiters_.empty() ? Cause::kLoad : why_waiting(waiters_.begin()->second.request.feed);
+  const Cause cause = waiters_.empty() ? Cause::kLoad : why_waiting(waiters_.begin()->first);
   runtime_.metrics()[fmt::format("intake_full_micros_total{{cause=\"{}\"}}", name_of(cause))] +=
       (now - watched_at_).count();
   watch_ = nullptr;
@@ -192,7 +210,7 @@ std::vector<Slowdown> AdmissionQueue::slowdowns(TableId table) const {
   }
   for (const auto& [number, waiter] : waiters_) {
     const Instant since = waiter.arrived_at - waiter.request.age;
-    if (now - since >= kSlowdownMin) add(waiter.request.feed, since, why_waiting(waiter.request.feed));
+    if (now - since >= kSlowdownMin) add(waiter.request.feed, since, why_waiting(number));
   }
   return slowed;
 }

@@ -15,6 +15,9 @@ namespace millrace::partition {
 // A node works on no more than its WorkLimit, and no faster than its WritePace. Other requests wait here, in
 // order of FeedScheduler, before anything has been spent on them. One that there is no memory to keep waits
 // without its rows, and is asked for again when its turn has come.
+//
+// A late request also waits while the mergers have many changes to take. It is then out of its feed's line,
+// and holds up no other.
 class AdmissionQueue {
  public:
   // Counts a request as being worked on, until it is destroyed.
@@ -31,11 +34,12 @@ class AdmissionQueue {
     size_t working_bytes = 0;
     Duration age{};           // Since its sender first tried.
     bool frees_disk = false;  // Retention waits for it, so it does not wait for disk space.
+    bool is_late = false;     // Its rows are mostly behind the seal of a table with views.
   };
 
   // While it `is_stuck`, a shortage of memory will not end by itself.
   AdmissionQueue(Runtime& runtime, Shortage shortage, Pressure pressure, std::function<bool()> is_stuck,
-                 FeedScheduler::FinalsAreLate finals_are_late);
+                 FeedScheduler::FinalsAreLate finals_are_late, std::function<bool()> takes_late_rows = {});
   ~AdmissionQueue();
 
   // Null if the request is to be sent again now: because `let_go` was called, or it has waited too long.
@@ -76,7 +80,8 @@ class AdmissionQueue {
   size_t working_bytes_max() const { return runtime_.memory().limit_bytes() / 20; }
   size_t waiting_bytes_max() const { return runtime_.memory().limit_bytes() / 40; }
   std::optional<Slowdown::Cause> why_full() const;
-  Slowdown::Cause why_waiting(const FeedKey& feed) const;
+  Slowdown::Cause why_waiting(uint64_t number) const;
+  void line_up(uint64_t number);
   void let_in();
   bool let_one_in();
   void stop_waiting(uint64_t number);
@@ -90,6 +95,7 @@ class AdmissionQueue {
   Shortage shortage_;
   Pressure pressure_;
   std::function<bool()> is_stuck_;
+  std::function<bool()> takes_late_rows_;
   FeedScheduler feed_scheduler_;
   WorkLimit limit_;
   WritePace pace_;
@@ -98,6 +104,7 @@ class AdmissionQueue {
   // These two are by number, so the oldest come first.
   std::map<uint64_t, Waiter> waiters_;
   std::map<uint64_t, Work> work_;
+  std::set<uint64_t> held_;  // The waiters that are out of their lines.
   size_t waiting_bytes_ = 0;
   size_t working_bytes_ = 0;
   // Work with numbers up to this has taken too long, and its feeds get no more turns meanwhile.

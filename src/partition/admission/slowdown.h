@@ -14,7 +14,7 @@ struct Slowdown {
     kMemory,         // Rows that are not flushed, or are being worked on, fill their share.
     kDiskSpace,      // The disk is nearly full.
     kEarlierWrites,  // The feed's own are overdue.
-    kFinals,         // It moves through event time faster than the table's windows are published.
+    kFinals,         // It moves through event time, or changes the past, faster than the views follow.
     kFlushes,        // Flushes are behind, and writes go at their pace.
   };
 

@@ -61,7 +61,8 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, C
       admission_queue_(
           router.runtime(), [&scheduler] { return shortage_of(scheduler); },
           [&scheduler] { return scheduler.pressure(); }, [&scheduler] { return scheduler.is_stuck(); },
-          [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
+          [this](TableId table) { return finals_are_late_ && finals_are_late_(table); },
+          [this] { return change_logs_->sealed.has_room_for_late_rows(); }),
       group_commit_(router.runtime()),
       change_logs_(std::make_shared<ChangeLogPools>(router.runtime().memory(), change_logs)),
       dimension_copies_(std::make_unique<DimensionCopies>(router)),

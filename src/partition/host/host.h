@@ -75,6 +75,8 @@ class Host {
   std::vector<Slowdown> slowdowns(TableId table) const { return admission_queue_.slowdowns(table); }
   // Feeds with a backlog give way to finals that `are_late`, until the result is destroyed.
   [[nodiscard]] std::shared_ptr<void> yield_to_finals(FeedScheduler::FinalsAreLate are_late);
+  // Of the changes behind the seals.
+  ChangeLogPool& change_log_pool() { return change_logs_->sealed; }
 
  private:
   Task<WriteRows::Reply> write(Caller caller, WriteRows request);

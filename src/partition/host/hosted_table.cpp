@@ -439,12 +439,14 @@ Task<AdmissionQueue::Place> HostedTable::await_turn(WriteRows& request, const Ad
   // Before the seal there are only resends and late records.
   const bool is_awaited = !written.valid_from && request.event_time >= clock()->reading().marks.seal() &&
                           request.event_time < kEndOfTime;
+  const bool is_late =
+      context_.window_size > 0s && request.event_time.value_or(kEndOfTime) < clock()->reading().marks.seal();
   const size_t bytes = bytes_of(request);
   const size_t width = request.aside_as ? 0 : lsm::slot_bytes(types_of(written.schema));
   const size_t row_bytes = kWriteBytesPerRow + width - std::min(width, kNarrowRowBytes);
   return context_.admission_queue.admit(
       {std::move(feed), is_awaited ? request.event_time : std::nullopt, bytes, bytes + rows * row_bytes,
-       std::clamp<Duration>(request.age, 0s, 24h), written.rollup.has_value()},
+       std::clamp<Duration>(request.age, 0s, 24h), written.rollup.has_value(), is_late},
       [&request] { request = {}; });
 }
 

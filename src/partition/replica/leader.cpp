@@ -86,10 +86,14 @@ Leader::Leader(TableContext& context, consensus::Group& group, Store& store, Col
   header_.rejoined = {};
   if (group.term() < header_.led_in + consensus::kTermsSkippedInDoubt) header_.led_in = group.term();
   if (is_in_doubt()) header_.doubted_in = group.term();
+  if (through == nullptr) store_.set_changes_taken_through(0);
   follow_table();
 }
 
-Leader::~Leader() { store_.records().discard_staged(); }
+Leader::~Leader() {
+  store_.records().discard_staged();
+  store_.set_changes_taken_through(ChangeLog::kAll);
+}
 
 Leader* Leader::of(TableId table) { return table == context_.table->id ? this : colocated_->find(table); }
 

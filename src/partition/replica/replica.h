@@ -15,6 +15,11 @@ class Replica : private consensus::StateMachine {
 
   consensus::Group& group() const { return *group_; }
   const Store& store() const { return store_; }
+  // As in ChangeLog. It does nothing unless this replica leads.
+  void note_changes_taken(uint64_t through) {
+    if (leader_ && through > store_.change_log().taken_through())
+      store_.set_changes_taken_through(std::min(through, store_.header().change_count));
+  }
   // Null unless this replica leads.
   Leader* leader() const { return leader_.get(); }
   // Only while it does.

@@ -30,6 +30,7 @@ Task<Rows> submit(Target target, const LateRecords& late, Rows rows, std::string
   Runtime& runtime = target.context.runtime;
   Rows deleted;
   while (!rows.empty()) {
+    while (!target.context.change_logs->sealed.has_room_for_late_rows()) co_await sleep(runtime, kRetryPause);
     // The table may gain a column at any time, and then takes no rows from before its epoch.
     const TablePtr table = target.context.table;
     Batch records = late.records.take(rows);

@@ -44,6 +44,7 @@ class Store {
   const PartitionState& header() const { return header_; }
   const ChangeLog& change_log() const { return change_log_; }
   const ChangeLog& open_change_log() const { return open_change_log_; }
+  void set_changes_taken_through(uint64_t count) { change_log_.set_taken_through(count); }
   // These two are as in ChangeLog, for both.
   void trim_change_logs(Instant now);
   void clear_change_logs();

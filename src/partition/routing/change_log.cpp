@@ -82,6 +82,7 @@ std::optional<uint64_t> ChangeLog::Reader::count_at(uint32_t restatement) const 
 void ChangeLog::restart(uint64_t count) {
   clear();
   whole_after_ = count;
+  if (taken_through_ != kAll) taken_through_ = count;
 }
 
 void ChangeLog::add(LoggedChanges changes, Instant now, uint32_t previous) {
@@ -91,6 +92,7 @@ void ChangeLog::add(LoggedChanges changes, Instant now, uint32_t previous) {
   changes.changes = std::vector<Change>();
   Kept kept{std::move(changes), now, previous};
   set_bytes(bytes_ + kept.bytes());
+  if (kept.changes.count > taken_through_) set_untaken_bytes(untaken_bytes_ + kept.bytes());
   {
     const std::scoped_lock lock(shared_->mutex);
     shared_->entries.push_back(std::move(kept));
@@ -103,9 +105,10 @@ void ChangeLog::trim(Instant now) {
 }
 
 void ChangeLog::forget_before(Instant time) {
-  while (shared_ && (shared_->entries.front().at < time || is_beyond(pool_->bytes_max))) {
+  while (shared_ && (shared_->entries.front().at < time || must_forget_first())) {
     if (shared_->entries.size() == 1) return clear();
     set_bytes(bytes_ - shared_->entries.front().bytes());
+    set_untaken_bytes(std::min(untaken_bytes_, bytes_));
     const std::scoped_lock lock(shared_->mutex);
     shared_->forgotten_through = whole_after_ = shared_->entries.front().changes.count;
     shared_->entries.pop_front();
@@ -116,6 +119,18 @@ void ChangeLog::clear() {
   if (shared_) whole_after_ = shared_->entries.back().changes.count;
   shared_.reset();
   set_bytes(0);
+  set_untaken_bytes(0);
+}
+
+void ChangeLog::set_taken_through(uint64_t count) {
+  taken_through_ = count;
+  if (!shared_) return;
+  size_t bytes = 0;
+  for (const Kept& kept : std::views::reverse(shared_->entries)) {
+    if (kept.changes.count <= count) break;
+    bytes += kept.bytes();
+  }
+  set_untaken_bytes(bytes);
 }
 
 ChangeLog::Reader ChangeLog::through(uint64_t count) const {
@@ -128,6 +143,18 @@ ChangeLog::Reader ChangeLog::through(uint64_t count) const {
 
 bool ChangeLog::is_beyond(size_t pool_bytes) const {
   return pool_->charge.bytes() > pool_bytes && bytes_ * pool_->logs > pool_bytes;
+}
+
+// Untaken entries may fill the pool, and the others share what they leave.
+bool ChangeLog::must_forget_first() const {
+  if (pool_->charge.bytes() <= pool_->bytes_max) return false;
+  if (untaken_bytes_ == bytes_) return pool_->untaken_bytes > pool_->bytes_max && is_beyond(pool_->bytes_max);
+  return (bytes_ - untaken_bytes_) * pool_->logs + pool_->untaken_bytes > pool_->bytes_max;
+}
+
+void ChangeLog::set_untaken_bytes(size_t bytes) {
+  pool_->untaken_bytes += bytes - std::exchange(untaken_bytes_, bytes);
+  if (bytes > 0 && pool_->wants_mergers() && pool_->call_mergers) pool_->call_mergers();
 }
 
 void ChangeLog::set_bytes(size_t bytes) {

@@ -5,9 +5,13 @@
 // numbered by PartitionState::change_count. The other has the open ones, between the seal and the read mark,
 // numbered by their positions in the partition's log. Both are only shortcuts: the rows are in the tree like
 // any others.
+//
+// A leader's changes behind the seal are *untaken* until it hears that the mergers have them. They are the
+// last to be forgotten, and late writes wait while there are many.
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <mutex>
 
 #include "base/memory.h"
@@ -61,11 +65,19 @@ struct ChangeLogPool {
   explicit ChangeLogPool(MemoryBudget& memory, ChangeLogTuning tuning = {})
       : tuning(tuning), bytes_max(memory.limit_bytes() / 32), charge(memory) {}
 
+  // A final waits for the scan of what is untaken, which must take about a second at most. And a follower
+  // keeps the changes of three leaders, each of which it may succeed.
+  size_t untaken_bytes_max() const { return std::min(bytes_max / 4, size_t{24} << 20); }
+  bool wants_mergers() const { return untaken_bytes > untaken_bytes_max() / 2; }
+  bool has_room_for_late_rows() const { return !call_mergers || untaken_bytes < untaken_bytes_max(); }
+
   ChangeLogTuning tuning;
   size_t bytes_max;
   MemoryCharge charge;
-  size_t logs = 0;   // That hold anything.
-  int patience = 1;  // Multiplies `kept_for` while the pool is under a third full.
+  size_t untaken_bytes = 0;
+  std::function<void()> call_mergers;  // If it is not empty, it is told whenever it wants them.
+  size_t logs = 0;                     // That hold anything.
+  int patience = 1;                    // Multiplies `kept_for` while the pool is under a third full.
 };
 
 // A flood of stragglers must not push out late rows, whose loss costs a scan of whole windows.
@@ -120,6 +132,14 @@ class ChangeLog {
   void forget_before(Instant time);
   void clear();
 
+  // The mergers have the entries through that number, or are not waited for. A replica that does not lead
+  // waits for none.
+  static constexpr uint64_t kAll = UINT64_MAX;
+  void set_taken_through(uint64_t count);
+  // Those that it has forgotten count as taken.
+  uint64_t taken_through() const { return std::max(taken_through_, whole_after_); }
+  size_t untaken_bytes() const { return untaken_bytes_; }
+
   // The other half is kept for the rows that live windows need.
   bool is_half_full() const { return is_beyond(pool_->bytes_max / 2); }
   Reader through(uint64_t count) const;
@@ -143,12 +163,16 @@ class ChangeLog {
   };
 
   bool is_beyond(size_t pool_bytes) const;
+  bool must_forget_first() const;
   void set_bytes(size_t bytes);
+  void set_untaken_bytes(size_t bytes);
 
   std::shared_ptr<ChangeLogPool> pool_;
   std::shared_ptr<Shared> shared_;  // Null while it is empty.
   size_t bytes_ = 0;
   uint64_t whole_after_ = 0;  // It has every entry after this number.
+  uint64_t taken_through_ = kAll;
+  size_t untaken_bytes_ = 0;
 };
 
 }  // namespace millrace::partition

@@ -165,6 +165,32 @@ struct ShedLoad {
   std::map<PaneSetId, Duration> processor_times;
 };
 
+// From a leader whose change logs are filling. See ChangeCaller.
+struct TakeChanges {
+  static constexpr std::string_view kName = "window.take_changes";
+
+  // Of one partition's changes, by PartitionState::change_count.
+  struct Untaken {
+    partition::PartitionId partition;
+    uint64_t after;  // A set that lacks earlier ones is not waited for.
+    uint64_t through;
+  };
+
+  // For each of `untaken`, the count through which all the sets that give finals have them.
+  using Reply = partition::FromRole<std::vector<uint64_t>>;
+
+  // The answer of a merger that lacks none.
+  std::vector<uint64_t> all() const {
+    std::vector<uint64_t> counts(untaken.size());
+    std::ranges::transform(untaken, counts.begin(), &Untaken::through);
+    return counts;
+  }
+
+  Role role;
+  std::vector<Untaken> untaken;
+  bool is_urgent = false;  // The sets that lack any are to be updated now.
+};
+
 struct DescribeShard {
   static constexpr std::string_view kName = "window.describe";
 

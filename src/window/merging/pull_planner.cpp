@@ -174,6 +174,12 @@ void PullPlanner::refresh_now() {
   for (auto& [id, progress] : sets_) progress.refresh_at = {};
 }
 
+const ChangePositions* PullPlanner::live_positions(PaneSetId id) const {
+  const Progress& progress = sets_.at(id);
+  const bool is_live = progress.phase == Phase::kLive || progress.is_taken_over;
+  return is_live && progress.held_from < progress.sealed_through ? &progress.changes.positions : nullptr;
+}
+
 std::vector<PaneSetId> PullPlanner::suspended() const {
   std::vector<PaneSetId> ids;
   for (const auto& [id, progress] : sets_) {

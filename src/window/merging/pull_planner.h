@@ -189,6 +189,10 @@ class PullPlanner {
   void set_is_large(PaneSetId id, bool by_groups) { sets_.at(id).has_many_groups = by_groups; }
   // Has every live set refreshed out of turn.
   void refresh_now();
+  // Has it take in the latest changes out of turn, before the change logs overflow.
+  void hurry(PaneSetId id, Instant now) { sets_.at(id).refresh_at = std::min(sets_.at(id).refresh_at, now); }
+  // Where its sealed panes stand. Null unless it has any, and follows the watermark.
+  const ChangePositions* live_positions(PaneSetId id) const;
   void purge_through(uint32_t restated) { to_purge_ = std::max(to_purge_, restated); }
   void pause_until(PaneSetId id, Instant until) { sets_.at(id).paused_until = until; }
   // See PullTerms::together.

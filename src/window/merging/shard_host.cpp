@@ -24,6 +24,7 @@ ShardHost::ShardHost(const Context& context, std::function<Duration()> subscribe
       context.rpc.serve<ReadPage>(to_merger),
       context.rpc.serve<DescribeShard>(to_merger),
       context.rpc.serve<ShedLoad>(to_merger),
+      context.rpc.serve<TakeChanges>(to_merger),
       context.rpc.serve<PurgePanes>([this](const Caller&, PurgePanes request) { return purge(request); }),
       context.rpc.serve<GetLayout>(
           [this](const Caller&, GetLayout request) { return answer_layout(request); }),

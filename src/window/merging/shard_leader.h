@@ -61,6 +61,7 @@ class ShardLeader {
   Task<std::optional<Bytes>> answer(Address node, ReadPage request);
   Task<std::optional<DescribeShard::Answer>> answer(Address node, DescribeShard request);
   Task<std::optional<std::set<PaneSetId>>> answer(Address node, ShedLoad request);
+  Task<std::optional<std::vector<uint64_t>>> answer(Address node, TakeChanges request);
   void nudge(const Address& node) { log_set_.nudge(node); }
   // How far the watermark is past the end of the first window that is not yet final.
   Duration finals_behind() const;

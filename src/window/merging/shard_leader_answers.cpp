@@ -55,6 +55,23 @@ Task<std::optional<FollowReply>> ShardLeader::answer(Address node, Follow reques
   co_return letter;
 }
 
+Task<std::optional<std::vector<uint64_t>>> ShardLeader::answer(Address /*node*/, TakeChanges request) {
+  std::vector<uint64_t> taken = request.all();
+  for (const PaneSetId id : std::views::keys(sets_)) {
+    const ChangePositions* const positions = merger_.live_positions(id);
+    for (size_t i = 0; positions != nullptr && i < taken.size(); ++i) {
+      const auto& [partition, after, through] = request.untaken[i];
+      const auto known = positions->find(partition);
+      const uint64_t count = known == positions->end() ? 0 : known->second.count;
+      if (count >= through) continue;
+      if (count >= after) taken[i] = std::min(taken[i], count);
+      if (request.is_urgent) merger_.hurry(id, context_.runtime.now());
+    }
+  }
+  if (request.is_urgent) wake();
+  co_return taken;
+}
+
 ShardLeader::SharedSet ShardLeader::set_of(ViewId view) const {
   const auto member = members_.find(view);
   if (member == members_.end() || !member->second.set) return nullptr;
