@@ -16,6 +16,13 @@ constexpr Duration kCommitNoticeDelay = 40ms;
 // A follower that is full only until its next flush should not have to fetch a snapshot.
 constexpr Duration kFullPatience = 3s;
 
+// A node's quiet groups all speak in the first tick of an interval, and so share an envelope and its answer.
+// One that has spoken out of step is back in step after two, neither of which is late.
+bool is_keep_alive_due(Instant sent_at, Instant now) {
+  const Instant interval_began = now - now.time_since_epoch() % kKeepAliveInterval;
+  return sent_at < interval_began && now - sent_at >= kKeepAliveInterval / 2;
+}
+
 }  // namespace
 
 Leadership::Leadership(Surroundings& world, GroupLog& log, const Membership& members, Lineage lineage)
@@ -127,8 +134,13 @@ void Leadership::tick(bool may_rest) {
   const Instant now = world_.now();
   for (auto& [address, follower] : followers_) {
     const Duration quiet = now - follower.sent_at;
-    const Duration keep_alive = may_rest && follower.rests ? kRestingKeepAliveInterval : kKeepAliveInterval;
-    follower.due |= quiet >= (owes(follower) ? kResendInterval : keep_alive);
+    if (owes(follower)) {
+      follower.due |= quiet >= kResendInterval;
+    } else if (may_rest && follower.rests) {
+      follower.due |= quiet >= kRestingKeepAliveInterval;
+    } else {
+      follower.due |= is_keep_alive_due(follower.sent_at, now);
+    }
     follower.due |= quiet >= kCommitNoticeDelay && !follower.probing && follower.commit_sent < log_.commit();
     if (!reaches(address)) follower.ready_since.reset();
   }

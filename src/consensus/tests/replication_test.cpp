@@ -118,6 +118,19 @@ TEST(Replication, IdleGroupsCostNoSyncsAndNoMessagesOfTheirOwn) {
   EXPECT_LE(cluster.metric(0, "raft_envelopes_sent_total") - envelopes, 2 * 80);
 }
 
+TEST(Replication, GroupsThatFellQuietAtDifferentTimesShareTheirEnvelopes) {
+  Cluster cluster({.groups = 60});
+  ASSERT_TRUE(cluster.converge());
+  for (uint32_t group = 0; group < 60; ++group) {
+    cluster.group(group % 3, group).propose(Bytes::copy_of("x"));
+    cluster.world.run_for(17ms);
+  }
+  cluster.world.run_for(3s);
+  const int64_t envelopes = cluster.metric(0, "raft_envelopes_sent_total");
+  cluster.world.run_for(10s);
+  EXPECT_LE(cluster.metric(0, "raft_envelopes_sent_total") - envelopes, 2 * 80);
+}
+
 TEST(Replication, SyncsArePacedUnderLoadButALoneWriterIsNotHeld) {
   Cluster cluster({.groups = 30, .host = {}});
   cluster.world.conditions.job_delay_max = 200us;
