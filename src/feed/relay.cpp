@@ -16,6 +16,8 @@ namespace {
 
 using partition::Outcome;
 
+// Every request would go to every leader, so relays pay long before a table's other traffic needs branches.
+constexpr size_t kDirectLeadersMax = 12;
 // A request with this many rows for each node fills its own messages.
 constexpr size_t kDirectRowsPerNode = 192;
 // In a wide table each node gets so few rows that relays depart only at every third beat.
@@ -31,7 +33,8 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
                                Instant deadline, std::span<Outcome> outcomes, Delivery& whole) {
   Runtime& runtime = router.runtime();
   const partition::Branches& branches = router.branches(table);
-  if (branches.is_flat() || partitions.size() >= kDirectRowsPerNode * branches.node_count()) co_return false;
+  const bool has_few_leaders = branches.is_flat() && branches.node_count() <= kDirectLeadersMax;
+  if (has_few_leaders || partitions.size() >= kDirectRowsPerNode * branches.node_count()) co_return false;
 
   std::map<partition::PartitionId, Rows> rows_of;
   for (uint32_t row = 0; row < partitions.size(); ++row) rows_of[partitions[row]].push_back(row);
