@@ -163,8 +163,12 @@ TEST(ScaleTest, NoProcessSendsToEveryNodeOfALargeCluster) {
   EXPECT_LT(loaded[1].second.busiest, 2 * large);
 }
 
-TEST(ScaleTest, AmongDozensOfNodesFeedsShareOneMessageAndOneBeatOfEachLeader) {
-  LoadedCluster cluster(36);
+// The smaller has relays and no other agents, like a default table on 80 nodes.
+class AmongDozensOfLeaders : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(ScaleTest, AmongDozensOfLeaders, testing::Values(27, 36));
+
+TEST_P(AmongDozensOfLeaders, FeedsShareOneMessageAndOneBeatOfEachLeader) {
+  LoadedCluster cluster(GetParam());
   cluster.rows = 200;
   cluster.start_feeds(40);
   for (Feed* feed : cluster.feeds) feed->slowest = {};
@@ -174,8 +178,8 @@ TEST(ScaleTest, AmongDozensOfNodesFeedsShareOneMessageAndOneBeatOfEachLeader) {
 }
 
 // The senders must notice, and then its stand-in, for which it is a leader.
-TEST(ScaleTest, AmongDozensOfNodesTheLossOfARelayIsNoticedOnlyOnce) {
-  LoadedCluster cluster(36);
+TEST_P(AmongDozensOfLeaders, TheLossOfARelayIsNoticedOnlyOnce) {
+  LoadedCluster cluster(GetParam());
   cluster.rows = 400;
   cluster.start_feeds(4);
   const partition::Branches branches(*cluster.table);
@@ -184,6 +188,31 @@ TEST(ScaleTest, AmongDozensOfNodesTheLossOfARelayIsNoticedOnlyOnce) {
   cluster.world.run_for(3s);
   cluster.stop_feeds();
   EXPECT_LT(cluster.slowest_write(), 2s);
+}
+
+TEST(ScaleTest, FollowersHearOfEachWholeSecondAtOnceButNotOfEveryMoveWithinIt) {
+  SimulatedCluster cluster(6, 1, {});
+  ASSERT_TRUE(cluster.found());
+  ASSERT_TRUE(cluster.change(0, SimulatedCluster::table("t", 160)));
+  ASSERT_TRUE(cluster.settle());
+  const partition::TableId table = catalog::find(cluster[0].catalog.state()->tables, "t")->id;
+  const std::shared_ptr<partition::ClockFollower> follower = cluster[5].partitions.clock(table);
+  const Timestamp start = floor_to(cluster.world.wall_time() - 1min, 1s);
+  std::set<Timestamp> heard;
+  for (Timestamp time = start; time <= start + 4s; time += 20ms) {
+    const Duration began = cluster.world.elapsed();
+    TaskScope sealing;
+    const auto seal = [&] -> Task<> {
+      co_await partition::command_clock(cluster[0].router, table, partition::ClockCommand::Seal{time});
+    };
+    sealing.spawn(seal());
+    ASSERT_TRUE(cluster.world.run_until([&] { return sealing.size() == 0; }));
+    cluster.world.run_for(std::max<Duration>(began + 20ms - cluster.world.elapsed(), 10ms));
+    heard.insert(follower->reading().marks.seal());
+    EXPECT_GE(follower->reading().marks.seal(), floor_to(time, 1s));
+    EXPECT_GE(follower->reading().marks.seal(), time - 200ms);
+  }
+  EXPECT_LT(heard.size(), 50);
 }
 
 // Each set in turn, so that some have a branch's relay or head and share it with a set that is sound.

@@ -30,6 +30,20 @@ Duration cost_of_move(const TableDef& table) {
 
 Duration round_period(const TableDef& table) { return std::max<Duration>(cost_of_move(table), 100ms); }
 
+// Callers that wait bring about dozens of moves a second, and most take the time just a little further. Those
+// reach the followers at the next of these moments, which is the same for all.
+Instant next_telling(const TableDef& table, Instant now) {
+  const Duration period = std::min<Duration>(1ms * table.partitions.size(), 200ms);
+  return now - now.time_since_epoch() % period + period;
+}
+
+// Windows almost always end at whole seconds, so finals wait for no other move.
+bool is_within_second(const ClockState& before, ClockState after) {
+  if (!before.watermark || !after.watermark) return before == after;
+  const Timestamp reached = *std::exchange(after.watermark, before.watermark);
+  return floor_to(reached, 1s) == floor_to(*before.watermark, 1s) && before == after;
+}
+
 // In a larger cluster so few of those report that they cannot outvote the others.
 bool is_extra(const Address& node, const ClockPoll& poll) {
   const std::vector<Address>& nodes = poll.nodes();
@@ -82,6 +96,7 @@ void ClockReplica::on_leading(bool leading) {
   const Instant now = runtime_.now();
   term_ =
       std::make_shared<Term>(NodeReports(table_->partitions.size(), now), Timekeeper(committed_, now), now);
+  term_->urgent_version = committed_.version;
   term_->timekeeper.restatements().begin_term(group_->group().term());
   poll_clocks();
   wake_followers();
@@ -157,6 +172,7 @@ Task<> ClockReplica::keep_time() {
     // Before an upgrade is finalized, it may differ only in fields that are not logged.
     if (moves || (record != committed_ && to_stored(record).view() != to_stored(committed_).view())) {
       if (moves) ++record.version;
+      if (!is_within_second(committed_.marks, record.marks)) term.urgent_version = record.version;
       if (!co_await group_->propose(committed_.entry_for(std::move(record)))) continue;
     }
     term.rounds_ended = round;
@@ -371,8 +387,11 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   // Its next report will say that its partitions have logged the restatement.
   const bool restating = request.report.restated < committed_.marks.restatements_issued();
   const Instant deadline = runtime_.now() + (restating ? 50ms : kFollowPeriod);
-  while (term == term_ && committed_.version == request.known_version &&
-         co_await changed_.wait_until(deadline)) {
+  const Instant telling = std::min(deadline, next_telling(*table_, runtime_.now()));
+  while (term == term_) {
+    const bool has_news = committed_.version != request.known_version;
+    if (has_news && (term->urgent_version > request.known_version || runtime_.now() >= telling)) break;
+    if (!co_await changed_.wait_until(has_news ? telling : deadline)) break;
   }
   const std::optional<Moment> now = co_await await_moment(term);
   co_return now ? FollowClock::Reply{request.without_known_changes(reading(*now))}

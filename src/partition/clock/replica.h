@@ -45,7 +45,8 @@ class ClockReplica : private consensus::SmallMachine {
     Instant needed_at = began_at;    // By a caller, or by a node that may not rest.
     // While the clock rests it has no rounds, and this is its answer.
     std::optional<ClockReading> resting_reading;
-    bool is_asking = false;  // See ask_after_writes().
+    bool is_asking = false;       // See ask_after_writes().
+    uint64_t urgent_version = 0;  // The last that followers must hear of at once.
 
     void hear_options(const ViewDemands& views);
   };
