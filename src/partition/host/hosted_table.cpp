@@ -19,6 +19,9 @@ constexpr Duration kTellingPatience = 100ms;
 // Slices stay in memory for this long after the watermark has passed them, since that is when mergers come
 // for their last rows.
 constexpr Duration kSettleDelay = 3s;
+// Each look at a small dimension costs its group a round, so a node that only follows looks seldom.
+constexpr Duration kDimensionWatchPeriod = 500ms;
+constexpr Duration kWarmCopyAgeMax = 5s;
 
 // What a Write holds for each row, beyond its frame.
 constexpr size_t kWriteBytesPerRow = 20;
@@ -140,9 +143,17 @@ void HostedTable::follow_views(ViewDemands views) {
 
 // Reads do not depend on this. It has changes restated while nobody reads, and keeps the heirs' copies warm.
 Task<> HostedTable::watch_small_dimensions() {
-  for (;; co_await sleep(context_.runtime, 500ms)) {
+  for (;; co_await sleep(context_.runtime, kDimensionWatchPeriod)) {
     if (replicas_.empty()) continue;
-    co_await context_.dimension_copies.refresh(views_.small_dimensions);
+    const bool leads = std::ranges::any_of(std::views::values(replicas_),
+                                           [](const auto& replica) { return replica->leader() != nullptr; });
+    const Instant fresh_from = context_.runtime.now() - (leads ? kDimensionWatchPeriod : kWarmCopyAgeMax);
+    std::vector<TableId> stale = views_.small_dimensions;
+    std::erase_if(stale, [&](TableId dimension) {
+      const DimensionCopies::Copy* copy = context_.dimension_copies.latest(dimension);
+      return copy != nullptr && copy->asked_at > fresh_from;
+    });
+    co_await context_.dimension_copies.refresh(std::move(stale));
     for (const auto& [id, replica] : replicas_) {
       if (replica->leader() != nullptr) replica->leader()->follow_small_dimensions({});
     }
