@@ -216,7 +216,8 @@ class Scatter {
         note_if_unexpected(router_.runtime().metrics(), error, {sqlstate::kUndefinedTable});
         return;  // The table has been dropped, which the attempts will find too.
       }
-      look_after(kLookAgainEvery);
+      // Many calls wait for news all the time. They are looked at together, for which the loop wakes once.
+      look_after(kLookAgainEvery - router_.runtime().now().time_since_epoch() % kLookAgainEvery);
     });
   }
 
