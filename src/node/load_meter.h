@@ -28,16 +28,19 @@ class LoadMeter {
     Duration writes{};        // The workers' time for them.
     Duration views{};         // And for views.
     Duration under_pressure{};
-    Duration overslept{};    // By the loop, as a timer saw it.
-    Duration sets_behind{};  // For which most of the pane sets that it works on were.
+    Duration overslept{};     // By the loop, as a timer saw it.
+    Duration sets_behind{};   // For which most of the pane sets that it works on were.
+    Duration transferring{};  // For which a message was under way between it and any peer.
+    std::map<Address, Duration> transferring_with;
     int64_t records_saved = 0;
     int64_t records_scanned = 0;
     std::map<consensus::GroupId, Replica> replicas;
   };
 
   struct Reading {
-    double busy = 0;  // 1 is all that the node can do.
-    std::map<consensus::GroupId, double> bytes_per_second;
+    double busy = 0;                          // 1 is all that the node can do.
+    std::vector<consensus::GroupId> watched;  // Those that take writes, if together they take many.
+    std::map<consensus::GroupId, double> bytes_per_second;  // Of those that are worth moving.
     bool is_saturated = false;  // The figures are then of the last interval alone, since means would lag.
     bool lags = false;
   };
@@ -65,6 +68,8 @@ class LoadMeter {
   double lag_ = 0;  // The share of the time for which its replicas have lately been behind.
   Rate overslept_;
   Rate sets_behind_;
+  Rate transferring_;
+  std::map<Address, Rate> transferring_with_;
   Rate loop_;
   Rate loop_waiting_;
   Rate writes_;

@@ -72,7 +72,8 @@ bool Forecast::allows(consensus::GroupId id, const Address& to) {
 
 std::optional<consensus::GroupId> Forecast::shed_one(const Address& from) {
   std::optional<std::pair<consensus::GroupId, Address>> best;
-  double best_outcome = nodes_[from].busy_with(0);
+  // No forecast says how little a node that lags would keep up with.
+  double best_outcome = std::max(nodes_[from].busy_with(0), nodes_[from].lags ? 1.0 : 0);
   const double target_max =
       (nodes_[from].leads_for_its_set || nodes_[from].only_leads_too_much ? kGainMin : kLaterGainMin) *
       best_outcome;

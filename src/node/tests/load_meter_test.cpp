@@ -63,6 +63,22 @@ TEST_F(LoadMeterTest, ANodeWhoseEntriesTakeLongLags) {
   EXPECT_FALSE(run_for(3s, 50ms, 10ms, 1).lags);
 }
 
+TEST_F(LoadMeterTest, AFullLineIsANodesOwnOnlyIfItHoldsUpTwoPeers) {
+  const auto lags_with = [&](Duration first, Duration second) {
+    bool lags = false;
+    for (int passed = 0; passed < 20; ++passed) {
+      totals.transferring += std::max(first, second);
+      totals.transferring_with["a"] += first;
+      totals.transferring_with["b"] += second;
+      lags = run_for(1s, 50ms, 10ms, 1).lags;
+    }
+    return lags;
+  };
+  EXPECT_FALSE(lags_with(300ms, 300ms));
+  EXPECT_FALSE(lags_with(950ms, 20ms));
+  EXPECT_TRUE(lags_with(950ms, 400ms));
+}
+
 TEST_F(LoadMeterTest, ASaturatedLoopShowsAtOnce) {
   EXPECT_FALSE(run_for(1min, 10ms, 0ms, 0).is_saturated);
   const LoadMeter::Reading reading = run_for(1s, 950ms, 0ms, 0);
