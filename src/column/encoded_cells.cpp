@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "column/encoding.h"
 #include "column/encoding_parts.h"
 #include "column/integer_format.h"
@@ -23,7 +24,11 @@ size_t count_before(const Buffer& ascending, size_t number) {
 template <class T>
 EncodedIntegers<T>::EncodedIntegers(size_t count, Reader& in) {
   const Reader start = in;
-  if (open(count, in)) return;
+  if (open(count, in)) {
+    // A value is the sum of all before it. Their patches are looked for first, all over the lanes.
+    if (has_steps_) prefetch_bytes(lanes_, in.view(0).data() - lanes_);
+    return;
+  }
   *this = EncodedIntegers();
   in = start;
   decoded_ = decode_integers<T>(count, in);

@@ -31,6 +31,39 @@ struct Mapping {
       for (size_t i = 0; i < pairs; ++i) visit(targets[i], sources[i]);
     }
   }
+
+  // The same, for a visit that vectors can make. Where the cells on both sides are neighbours, as most of a
+  // sorted pane's are, it needs no lookup.
+  template <class Visit>
+  [[gnu::always_inline]] void for_each_in_runs(Visit visit) const {
+    constexpr size_t kStep = 16;
+    constexpr size_t kMissesMax = 4;  // More than hits.
+    using Numbers = uint32_t __attribute__((ext_vector_type(kStep)));
+    const auto [pairs, targets, sources] = *this;
+    const auto at = [](const uint32_t* cells, size_t i) -> size_t { return cells != nullptr ? cells[i] : i; };
+    const auto ascend = [] [[gnu::always_inline]] (const uint32_t* cells, size_t i, size_t first_cell) {
+      if (cells == nullptr) return true;
+      constexpr Numbers kAscending{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+      Numbers some;
+      std::memcpy(&some, cells + i, sizeof some);
+      return __builtin_reduce_or((some - static_cast<uint32_t>(first_cell)) ^ kAscending) == 0;
+    };
+    size_t done = 0;
+    for (size_t misses = 0; done + kStep <= pairs && misses <= kMissesMax + done / (2 * kStep);) {
+      const size_t target = at(targets, done);
+      const size_t source = at(sources, done);
+      size_t length = 0;
+      while (done + length + kStep <= pairs && ascend(targets, done + length, target + length) &&
+             ascend(sources, done + length, source + length))
+        length += kStep;
+      for (size_t i = 0; i < length; ++i) visit(target + i, source + i);
+      done += length;
+      if (length > 0) continue;
+      for (const size_t end = done + kStep; done < end; ++done) visit(at(targets, done), at(sources, done));
+      ++misses;
+    }
+    for (; done < pairs; ++done) visit(at(targets, done), at(sources, done));
+  }
 };
 
 enum class Direction : int8_t { kAdd = 1, kSubtract = -1 };

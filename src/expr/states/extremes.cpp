@@ -68,7 +68,8 @@ class Extremes final : public Cells {
   void merge(const Cells& from, const Mapping& mapping, Direction) override {
     const auto& other = static_cast<const Extremes&>(from);
     vectorized([mapping, keys = keys_.data(), others = other.keys_.data()] {
-      mapping.for_each([=](size_t to, size_t source) { keys[to] = lesser(keys[to], others[source]); });
+      mapping.for_each_in_runs(
+          [=](size_t to, size_t source) { keys[to] = lesser(keys[to], others[source]); });
     });
     if (other.saw_none_.empty()) return;
     saw_none_.resize(size());

@@ -58,7 +58,7 @@ class Counts final : public Cells {
   void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
     vectorized([mapping, counts = counts_.data(), others = static_cast<const Counts&>(from).counts_.data(),
                 sign = static_cast<int64_t>(direction)] {
-      mapping.for_each([=](size_t to, size_t source) { counts[to] += others[source] * sign; });
+      mapping.for_each_in_runs([=](size_t to, size_t source) { counts[to] += others[source] * sign; });
     });
   }
 

@@ -317,5 +317,37 @@ TEST(Aggregation, SplitsByKeyAndSharesStates) {
   }
 }
 
+TEST(Accumulators, MergeRunsOfNeighboursAsTheyDoSingleGroups) {
+  constexpr uint32_t kGroups = 700;
+  for (const char* name : {"count", "max"}) {
+    std::vector<State> states;
+    plan_aggregate({name, {column(0, kBigint)}}, states, 0);
+    std::mt19937 random(1);
+    Rows groups(5000);
+    for (uint32_t& group : groups) group = random() % kGroups;
+    Accumulator from(states[0]);
+    from.grow(kGroups);
+    from.update(sequence(groups.size()), groups);
+    for (const uint32_t gap_every : {2, 15, 17, 40, 1000}) {
+      Rows sources;
+      Rows targets;
+      for (uint32_t source = 0, target = 3; source < kGroups; ++source, ++target) {
+        if (random() % gap_every == 0) continue;
+        if (random() % gap_every == 0) target = random() % kGroups;
+        sources.push_back(source);
+        targets.push_back(target);
+      }
+      Accumulator together(states[0]);
+      together.grow(2 * kGroups);
+      Accumulator singly = together;
+      together.merge(from, targets, sources);
+      for (size_t i = 0; i < sources.size(); ++i)
+        singly.merge(from, {&targets[i], 1}, RowSpan(&sources[i], 1));
+      EXPECT_EQ(together.finish().values, singly.finish().values) << name << " " << gap_every;
+      EXPECT_EQ(from.take(sources).finish().values, from.finish().take(sources).values);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace millrace::expr

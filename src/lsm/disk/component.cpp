@@ -203,7 +203,7 @@ EncodedCells ComponentReader::open_cells(const Index& page, size_t block, uint32
 // A column's heads lie before its packed values, and its exceptions behind them. Each would be a miss of the
 // processor's caches that waits for the one before.
 void ComponentReader::expect_cells(const Index& page, size_t block) {
-  constexpr size_t kEndBytes = 512;
+  constexpr size_t kEndBytes = 1024;
   if (!file_ && !fresh_) fresh_ = bytes_in_memory(*component_);
   for (uint32_t column = 0; fresh_ && column < page.zones.columns.size(); ++column) {
     const Location location = location_of(page, block, column);

@@ -21,6 +21,8 @@ constexpr size_t kSortedSparseness = 8;
 // A pane that loses cells hides them, unless it is this small or would then hide one in this many.
 constexpr size_t kHidingCellsMin = 256;
 constexpr size_t kCellsPerHiddenMin = 8;
+// A loose one does so only if it is larger than this beside the removal.
+constexpr size_t kCellsPerRemovedMax = 4;
 
 Timestamp start_of(const SharedPane& pane) { return pane->range.begin; }
 
@@ -202,6 +204,7 @@ SharedPane PaneStore::negated(const Pane& pane) {
 SharedPane PaneStore::only(const Pane& pane, const std::function<bool(uint32_t group)>& keeps) {
   const LooseCells all = pane.unpacked();
   const Rows kept = rows_where(all.groups.size(), [&](size_t cell) { return keeps(all.groups[cell]); });
+  if (kept.size() == all.groups.size()) return completed({.range = pane.range, .loose = all});
   States states = *blank_;
   for (size_t state = 0; state < states.size() && !kept.empty(); ++state)
     states[state] = (*all.states)[state].take(kept);
@@ -245,7 +248,9 @@ void PaneStore::drop_cells(const Removal& removal, const Pane& removed, bool can
   std::vector<SharedPane> parts;
   for (SharedPane& pane : had) {
     const bool is_large = can_negate && pane->cell_count() >= kHidingCellsMin;
-    SharedPane rest = is_large ? hiding(pane, dropped.groups_in(*pane)) : nullptr;
+    // Or a delta that came with the removal would be packed, only to be unpacked and joined.
+    const bool is_delta = !pane->packed && pane->cell_count() <= kCellsPerRemovedMax * removed.cell_count();
+    SharedPane rest = is_large && !is_delta ? hiding(pane, dropped.groups_in(*pane)) : nullptr;
     if (!rest) {
       records += pane->records;
       changes += pane->changes;

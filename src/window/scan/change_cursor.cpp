@@ -3,6 +3,7 @@
 #include "column/builder.h"
 #include "column/flags.h"
 #include "column/kernels.h"
+#include "column/prefetch.h"
 #include "expr/group_table.h"
 #include "lsm/rows/keys.h"
 
@@ -16,6 +17,16 @@ constexpr uint32_t kNoKey = expr::GroupTable::kNoGroup;
 Rows rows_within(TimeRange time, const Column& event_times) {
   const std::span<const int64_t> times = event_times.as<int64_t>();
   return rows_where(times.size(), [&](size_t row) { return time.contains(timestamp(times[row])); });
+}
+
+// Entries are small, and lie wherever there was room when they were logged.
+Batch decode_entry(const LoggedRows& logged, size_t entry) {
+  constexpr size_t kEntriesAhead = 2;
+  if (entry + kEntriesAhead < logged.entries.size()) {
+    const Bytes& later = logged.entries[entry + kEntriesAhead].rows;
+    prefetch(later.data(), later.size());
+  }
+  return logged.entries[entry].decode_rows(logged.types);
 }
 
 class ChangeCursor final : public lsm::Cursor {
@@ -46,7 +57,7 @@ class ChangeCursor final : public lsm::Cursor {
     for (size_t decoded = 0; next_ < rows_->entries.size() && decoded < kBatchRows; ++next_) {
       const partition::LoggedChanges& entry = rows_->entries[next_];
       if (!entry.extent.overlaps(time_)) continue;
-      const Batch all = entry.decode_rows(rows_->types);
+      const Batch all = decode_entry(*rows_, next_);
       decoded += all.rows;
       const Rows wanted = rows_within(intersection(time_, entry.extent), all.columns[event_time_]);
       if (wanted.empty()) continue;
@@ -104,11 +115,11 @@ struct Side {
   // Only the keys of removed rows are numbered, so that side comes first.
   Side(const LoggedRows& logged, bool removes, const Share& share, expr::GroupTable& known)
       : rows(logged.types) {
-    for (const partition::LoggedChanges& entry : logged.entries) {
-      const partition::Dimensions dimensions =
-          logged.dimensions.empty() ? partition::Dimensions() : entry.dimensions;
+    const partition::Dimensions none;
+    for (size_t next = 0; const partition::LoggedChanges& entry : logged.entries) {
+      const partition::Dimensions& dimensions = logged.dimensions.empty() ? none : entry.dimensions;
       if (runs.empty() || runs.back().dimensions != dimensions) runs.push_back({dimensions});
-      const Batch all = entry.decode_rows(logged.types);
+      const Batch all = decode_entry(logged, next++);
       rows.append(all, share.among(all, entry.extent));
       moments.resize(rows.size(), 2 * entry.count + (removes ? 0 : 1));
       runs.back().end = rows.size();
