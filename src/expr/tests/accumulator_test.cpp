@@ -322,13 +322,13 @@ TEST(Accumulators, MergeRunsOfNeighboursAsTheyDoSingleGroups) {
   for (const char* name : {"count", "max"}) {
     std::vector<State> states;
     plan_aggregate({name, {column(0, kBigint)}}, states, 0);
-    std::mt19937 random(1);
-    Rows groups(5000);
-    for (uint32_t& group : groups) group = random() % kGroups;
-    Accumulator from(states[0]);
-    from.grow(kGroups);
-    from.update(sequence(groups.size()), groups);
     for (const uint32_t gap_every : {2, 15, 17, 40, 1000}) {
+      std::mt19937 random(gap_every);
+      Rows groups(5000);
+      for (uint32_t& group : groups) group = random() % kGroups;
+      Accumulator from(states[0]);
+      from.grow(kGroups);
+      from.update(sequence(groups.size()), groups);
       Rows sources;
       Rows targets;
       for (uint32_t source = 0, target = 3; source < kGroups; ++source, ++target) {
