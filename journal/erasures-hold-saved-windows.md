@@ -20,4 +20,4 @@ A publication's hold still expires, and it then stops if it has missed an erasur
 **Cost.** Each call makes two more requests to the clock of each roll-up that it can change. It no longer waits for totals at its end, which took 1.0 s instead of 0.16 s when their sources were nearly due.
 A dead publication now holds saved windows only if it lacks an erasure.
 
-**What it rests on.** A call whose process is paused for over a minute counts as failed. If it then wakes and blanks more rows, they are held again only from its next renewal or its end. Subscribers are still told if that changes a total (`export/unheard_changes.h`).
+**What it rests on.** A call whose process is paused for over a minute counts as failed. If it then wakes and blanks more rows, they are held again only from its next renewal or its end, so it fails if any window has expired meanwhile. Subscribers are still told if that changes a total (`export/unheard_changes.h`).

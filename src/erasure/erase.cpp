@@ -367,8 +367,18 @@ class Erasure {
     if (saved_holds_.empty()) co_return;
     const partition::RestatementLog log =
         (co_await partition::read_clock(router_, table_->id)).marks.restatements;
-    for (const auto& [id, hold] : saved_holds_)
-      co_await unless_dropped(hold->release(std::min(log.last_erasure, log.done)));
+    bool have_lasted = true;
+    const auto release_one = [&](partition::TableId id, partition::ErasureHold& hold) -> Task<> {
+      have_lasted &= (co_await partition::read_clock(router_, id)).marks.cutoff <= hold.cutoff();
+      co_await hold.release(std::min(log.last_erasure, log.done));
+    };
+    for (const auto& [id, hold] : saved_holds_) co_await unless_dropped(release_one(id, *hold));
+    // Nobody knows any more which of them the totals and the publications have followed.
+    if (!have_lasted) {
+      throw Error(sqlstate::kUnavailable,
+                  "the call was held up for over a minute, and saved windows have expired meanwhile; make it "
+                  "again, which tells what stays as it is");
+    }
   }
 
   void judge_by(partition::ClockState marks) {

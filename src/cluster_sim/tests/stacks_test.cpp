@@ -1,6 +1,7 @@
 // Roll-ups on roll-ups, whose records have expired.
 #include "backup/command/commands.h"
 #include "cluster_sim/tests/script.h"
+#include "partition/host/hosted_table.h"
 
 namespace millrace::simulation {
 namespace {
@@ -100,6 +101,37 @@ TEST_F(Stacks, ALoweredTotalStaysSoThoughItsSourceWasAboutToExpire) {
   world.run_for(5min);
   EXPECT_EQ(sql("SELECT count(*) FROM fine"), Numbers{0});
   EXPECT_EQ(total(), Numbers{0});
+}
+
+TEST_F(Stacks, AnErasureThatIsPausedUntilItsSourceHasExpiredDoesNotSayThatItLoweredTheTotal) {
+  expire_before_totals_are_saved("window_start, meter");
+  world.conditions = {};
+  world.run_for(1min);
+  std::optional<Result<Answer>> outcome;
+  const std::string erase = R"(CALL erase('r', '{"meter": 1}'))";
+  const auto call = [&]() -> Task<> {
+    try {
+      outcome = co_await run_sql(*nodes.node(2), erase);
+    } catch (const Error& error) {
+      outcome = std::unexpected(error);
+    }
+  };
+  nodes.spawn(2, [&] { return call(); });
+  const auto table = nodes.node(0)->partitions.find(nodes.newest_catalog()->stream_table("r")->id);
+  ASSERT_TRUE(
+      world.run_until([&] { return table->replicas().at(0)->store().header().erasures.last_rule > 0; }));
+  nodes.machine(2).pause();
+  world.run_for(10s);
+  sql("ALTER MATERIALIZED VIEW fine SET (retention = '1 minute')");
+  world.run_for(5min);
+  ASSERT_EQ(sql("SELECT count(*) FROM fine"), Numbers{0});
+  nodes.machine(2).resume();
+  ASSERT_TRUE(world.run_until([&] { return outcome.has_value(); }));
+  EXPECT_EQ(total(), Numbers{2 * kWindows});
+  ASSERT_FALSE(outcome->has_value()) << (*outcome)->warnings;
+  EXPECT_TRUE(outcome->error().is(sqlstate::kUnavailable));
+  EXPECT_THAT(world.run(run_sql(*nodes.node(0), erase)).warnings,
+              testing::HasSubstr("stay as they are, in: coarse"));
 }
 
 TEST_F(Stacks, ARestoredTotalHasTheChangesThatOnlyItsSourceHadSaved) {
