@@ -11,6 +11,7 @@ import pytest
 from harness.changing_broker import COMMIT, DENIED, FETCH, OUT_OF_RANGE, ChangingBroker, Request
 from harness.checksum import crc32c
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import START, at, reading
 from harness.topics import ChangingTopic, first_reader, readers_started
 
@@ -255,6 +256,17 @@ def test_such_a_topic_is_a_loss_even_if_the_group_keeps_its_offset(topic: Changi
     await_loss(topic)
     topic.await_commit(150)
     assert topic.count() == 150
+
+
+@known_issue("kafka-unnoticed: a topic that is made anew with the same last message passes for the old")
+def test_so_is_one_that_has_the_same_last_message(topic: ChangingTopic) -> None:
+    old = read_from_start(topic)
+    topic.disable()
+    topic.make(topic.messages(99) + old[-1:] + topic.messages(10))
+    topic.alter("ENABLE")
+    topic.await_commit(110)
+    with where_it_shows():
+        assert topic.readers("last_loss IS NOT NULL") == {(True,)}
 
 
 def test_what_an_added_partition_has_deleted_unread_is_a_loss(topic: ChangingTopic) -> None:

@@ -8,6 +8,7 @@ import pytest
 from harness import lakes, s3
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, record
+from harness.known import known_issue, where_it_shows
 from harness.lakes import status
 from test_lakes import Bucket, await_sent, minio, publish, rows_of
 
@@ -15,7 +16,10 @@ __all__ = ["minio"]
 
 
 @pytest.mark.slow  # Retention gives finals 20 s.
-def test_an_accepted_loss_leaves_the_files_of_expired_periods_alone(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_noted", [True, pytest.param(False, marks=known_issue(
+    "keeper-1: a period can expire before the location says so"))])
+def test_an_accepted_loss_leaves_the_files_of_expired_periods_alone(cluster: Cluster, tmp_path: Path,
+                                                                    is_noted: bool) -> None:
     survivor, *lost = cluster.nodes
     table = Customers(lost[0])
     publish(table, tmp_path)
@@ -28,20 +32,26 @@ def test_an_accepted_loss_leaves_the_files_of_expired_periods_alone(cluster: Clu
     table.seal(180)
     await_sent(table, 180)
     saved = rows_of(table)
+    mark = tmp_path / "_expired"
+    if not is_noted:
+        mark.mkdir()  # The store then fails to write it.
     table.expire_all()
     [(cutoff,)] = table.sql("SELECT retained_from FROM millrace.tables WHERE table_name = '$t'")
-    mark = tmp_path / "_expired"
-    eventually(lambda: mark.exists() and int(mark.read_text()) >= cutoff.timestamp())
+    if is_noted:
+        eventually(lambda: mark.exists() and int(mark.read_text()) >= cutoff.timestamp())
 
     for node in lost:
         node.wipe()
+    if not is_noted:
+        mark.rmdir()
     survivor.start()
     cluster.recover()
     table.node = survivor
     table.seal(240)
     await_sent(table, 240)
     table.sql("VACUUM $t")
-    assert lakes.read(tmp_path) == saved
+    with where_it_shows():
+        assert lakes.read(tmp_path) == saved
 
 
 def test_earlier_versions_go_though_versioning_is_suspended(minio: Bucket) -> None:

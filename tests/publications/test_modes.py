@@ -11,6 +11,7 @@ import pytest
 
 from harness.changing_broker import PRODUCE, Request
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import at, reading
 from harness.published import Alarms, Destinations, copy_of
 from harness.transactional_broker import TransactionalBroker
@@ -176,6 +177,23 @@ def test_a_row_that_went_to_an_earlier_topic_is_taken_back_or_stops_it(
         alarms.await_stop("earlier topic")
         alarms.alter("mode = 'append'")
     destinations.await_copy(alarms, 5)
+
+
+@known_issue("connectors-8: after a tombstone, a longer topic that is made anew passes for a compacted one")
+def test_so_it_is_if_the_last_message_was_a_tombstone(cluster: Cluster, destinations: Destinations) -> None:
+    alarms, broker = Alarms(cluster[0]), destinations.broker
+    alarms.publish(f"{destinations.kafka}, mode = 'upsert'")
+    alarms.close_window(10, {1: 10, 2: 10, 3: 10})
+    destinations.await_copy(alarms, 3)
+    alarms.node.sql(f"DELETE FROM {alarms.table} WHERE meter = 3")
+    destinations.await_copy(alarms, 2)
+    alarms.disable()
+    broker.create_topic("t", 2)
+    broker.lengthen("t", 20)
+    alarms.delete_unseen(cluster, meter=1, seconds=5)
+    eventually(lambda: alarms.status("state") == "stopped" or destinations.in_topic())
+    with where_it_shows():
+        assert alarms.status("state") == "stopped"
 
 
 def test_a_refused_message_is_not_taken_for_a_new_topic(shared_cluster: Cluster,

@@ -2,6 +2,7 @@
 
 import itertools
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from typing import Any
 
 import psycopg
@@ -9,6 +10,7 @@ import pytest
 
 from harness.cluster import Cluster, Node, eventually
 from harness.erasure import previous_release, upgrade
+from harness.known import known_issue, where_it_shows
 from harness.meters import at, next_with, subscribe
 
 _numbers = itertools.count()
@@ -197,6 +199,17 @@ def test_an_erasure_ends_the_bills_through_its_time_and_spares_the_later_ones(
     bills.sql(f"""CALL erase('{{t}}', '{{"meter": 1}}', before => '{at(120.000001)}')""")
     assert bills.sql("SELECT count(*) FROM {t}") == [(1,)]
     assert bills.cents("{t}_right") == [30]
+
+
+@known_issue("erase-edge: nothing tells an erasure of a query's join that is closed on the right")
+def test_a_reading_that_an_erasure_spares_is_still_billed_by_a_query(shared_cluster: Cluster) -> None:
+    bills = Bills(shared_cluster[0], True)
+    with suppress(psycopg.errors.InvalidParameterValue):
+        bills.sql(f"""CALL erase('{{t}}', '{{"meter": 1}}', before => '{at(120)}')""")
+    query = bills.query(", closed => 'right'")
+    billed, stored = bills.cents(f"({query})"), bills.sql("SELECT * FROM {t}")
+    with where_it_shows():
+        assert len(billed) == len(stored)
 
 
 def test_a_join_by_another_time_need_not(shared_cluster: Cluster) -> None:
