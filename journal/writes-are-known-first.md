@@ -68,8 +68,7 @@ A steady feed that goes through a node now pays one report for each request. One
 
 ## What is left
 
-- Named loads of history, and two processes under one name, [were mended later](bugs/unnamed-writes-loads-and-shared-names.md).
-- A client that is told to go ahead while no node reaches the clock is known only from its first row, or from its node's next report.
+- Named loads of history, two processes under one name, and a stream that begins while no node reaches the clock [were mended later](bugs/unnamed-writes-loads-and-shared-names.md).
 - On a new table, a load that was given a feed's name still counts as a feed that has kept up, and holds live finals.
 
 ## A wrong guess

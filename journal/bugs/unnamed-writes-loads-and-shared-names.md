@@ -7,5 +7,7 @@
   A process that has gone is named until `feed_timeout` if the sender that passed it was already running at its last report. Every report has its sender's age, so that needed no new field.
 - **Not chosen.** Naming every open feed that is behind. Between two separate requests no write is running, and a backfill that never closed its feed would mark all finals for good.
 - **Cost.** One more commit at the clock for each `millrace feed`. Live finals name a backfill by that command unless it has `--resend`. A standby that was started beforehand has its predecessor named after a takeover.
-- **Still open.** A stream that is told to begin while its node reaches neither the clock nor a node that does is known only from its first row. Waiting for the clock would stop loads whose partitions have their majority, so a partition would have to log the sender before any row, which no write can ask for yet.
-- **Tests.** `test_and_from_its_start_while_it_is_a_stream` and the next in `tests/ingest/test_running_writes.py`, which fail without the fix, and `TwoProcessesOfAFeed` in `src/partition/tests/timekeeper_test.cpp`.
+- **A third case.** A stream that was told to begin while its node reached neither the clock nor a node that does was known only from its first row. Waiting for the clock would stop loads whose partitions have their majority. So any one partition now logs the sender first (`TellOfWrites`), as it would with rows.
+  If none answers, `COPY` fails with `57P03` before its go-ahead, and an HTTP request gets its `100 Continue` and has every row unacknowledged, since a 503 must list the rows.
+  A transaction's edit, and a statement of it that has no row, do the same.
+- **Tests.** `test_and_from_its_start_while_it_is_a_stream` and the next in `tests/ingest/test_running_writes.py`, which fail without the fix, `test_a_stream_that_nobody_hears_of_writes_nothing`, which does too, and `TwoProcessesOfAFeed` in `src/partition/tests/timekeeper_test.cpp`.

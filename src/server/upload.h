@@ -24,8 +24,9 @@ class Upload {
   // Drains, and then moves the feed's progress unless a record is unacknowledged.
   Task<> finish(feed::Progress progress);
 
-  // These three are as in feed::Request.
+  // These four are as in feed::Request.
   Task<> ask_to_begin() { return request_.ask_to_begin(); }
+  partition::UnheardWrites unheard() const { return request_.unheard(); }
   void stop_gathering() { request_.stop_gathering(); }
   [[nodiscard]] std::shared_ptr<void> note_wait() { return request_.note_wait(); }
 

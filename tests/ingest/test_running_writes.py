@@ -12,6 +12,7 @@ import pytest
 
 from harness.cluster import PROGRAM, Cluster, Node, eventually
 from harness.meters import Meters, at, ndjson, reading
+from harness.proxies import behind_proxies
 
 UNNAMED = "(unnamed write or transaction)"
 ENDLESS = "kw < (SELECT sum(g % 7) FROM generate_series(1, 1000000000000) g)"
@@ -63,7 +64,7 @@ def by_copy(node: Node, meters: Meters, feed: str) -> Iterator[Send]:
 
 
 @contextmanager
-def by_http(node: Node, meters: Meters, feed: str) -> Iterator[Send]:
+def by_http(node: Node, meters: Meters, feed: str, status: int = 200) -> Iterator[Send]:
     def send(meter: int, second: int) -> None:
         row = ndjson([reading(meter, second)]).encode()
         line.sendall(b"%x\r\n%s\r\n" % (len(row), row))
@@ -75,7 +76,7 @@ def by_http(node: Node, meters: Meters, feed: str) -> Iterator[Send]:
         assert b" 100 " in replies.readline() + replies.readline()
         yield send
         line.sendall(b"0\r\n\r\n")
-        assert b" 200 " in replies.readline()
+        assert b" %d " % status in replies.readline()
 
 
 @pytest.mark.parametrize("feed", ["", "north"])
@@ -84,12 +85,36 @@ def test_a_stream_holds_the_watermark_from_its_go_ahead(shared_cluster: Cluster,
                                                         way: str, feed: str) -> None:
     node = shared_cluster[1]
     assert node.http(meters.path(feed="north"), ndjson([reading(9, 100)])).status == 200
-    with (by_copy if way == "COPY" else by_http)(node, meters, feed) as send:
+    with by_copy(node, meters, feed) if way == "COPY" else by_http(node, meters, feed) as send:
         meters.save(feed="north", progress=at(500))
         assert meters.watermark() == at(100)
         send(1, 105)
     meters.await_watermark(at(500))
     assert names_in_final(meters, 110) is None
+
+
+@pytest.mark.parametrize("way", ["COPY", "HTTP", "transaction"])
+def test_a_stream_that_nobody_hears_of_writes_nothing(make_cluster: Callable[..., Cluster], way: str) -> None:
+    """Its node is cut off at its start, so the watermark would pass it unnamed."""
+    cluster = make_cluster()
+    with behind_proxies(cluster) as network:
+        cluster.form()
+        meters = Meters(cluster[0])
+        meters.save(reading(9, 105), feed="north", progress=at(100))
+        eventually(lambda: cluster[2].sql(f"SELECT 1 FROM {meters.table}"))
+        network.cuts.append({link for other in (0, 1) for link in [(other, 2), (2, other)]})
+        if way == "COPY":
+            with pytest.raises(psycopg.errors.CannotConnectNow), by_copy(cluster[2], meters, ""):
+                pytest.fail("it was told to go ahead")
+        elif way == "transaction":
+            with pytest.raises(psycopg.errors.CannotConnectNow), cluster[2].connect(autocommit=False) as cut:
+                cut.execute(insert(meters, 105, rows=0))
+        else:
+            with by_http(cluster[2], meters, "", status=503) as send:
+                network.cuts.clear()
+                cluster.await_health()
+                send(1, 105)
+        assert meters.count() == 1
 
 
 def test_finals_name_a_stream_whose_feed_is_closed_while_it_runs(meters: Meters) -> None:

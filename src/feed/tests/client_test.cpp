@@ -14,6 +14,7 @@
 #include "partition/clock/holds.h"
 #include "partition/host/host.h"
 #include "partition/replica/aside.h"
+#include "partition/routing/tell_of_write.h"
 #include "sim_runtime/world.h"
 
 namespace millrace::feed {
@@ -563,6 +564,22 @@ TEST_F(AWriterThatNobodyHears, IsNamedByItsPartitionAlsoAfterAFailover) {
   EXPECT_THAT(marks.missing_feeds({at(10), at(11)}), ElementsAre(partition::Holds::kWrites));
   EXPECT_THAT(marks.missing_feeds({at(199), at(200)}), ElementsAre(partition::Holds::kWrites));
   for (const partition::Snapshot& view : views()) EXPECT_THAT(view.header.unheard, testing::IsEmpty());
+}
+
+TEST_F(AWriterThatNobodyHears, IsNamedFromItsGoAheadOnceAPartitionHasLoggedThat) {
+  leave_only_partitions();
+  Client& on_a = world_.machine("a:1").emplace<Client>(*routers_["a:1"]);
+  Request request = on_a.begin(table_, "");
+  world_.run(request.ask_to_begin());
+  const auto tell = [&] {
+    Runtime& runtime = world_.machine("a:1").runtime();
+    world_.run(partition::tell_a_partition(*routers_["a:1"], table_, request.unheard(), runtime.now() + 8s));
+  };
+  tell();
+  world_.heal();
+  world_.isolate("a:1");
+  EXPECT_THAT(state_progress(200).missing_feeds({at(10), at(11)}), ElementsAre(partition::Holds::kWrites));
+  EXPECT_THROW(tell(), Error);
 }
 
 TEST_F(AWriterThatNobodyHears, IsNotNamedIfItEndsAndSaysSo) {

@@ -28,6 +28,7 @@
 #include "partition/routing/audit_notes.h"
 #include "partition/routing/erasure.h"
 #include "partition/routing/protocol.h"
+#include "partition/routing/tell_of_write.h"
 #include "publication/lake/protocol.h"
 #include "publication/protocol.h"
 #include "query/command/activity_messages.h"
@@ -71,12 +72,12 @@ void add_messages(Description& description) {
   description.add_messages<lsm::PauseMerges, lsm::ReadManifest, lsm::ManifestChanged, lsm::ReadComponent,
                            lsm::CheckComponent>();
   description.add_messages<node::Inspect, node::InspectSecret, node::GiveConsent>();
-  description.add_messages<partition::ReadWallClock, partition::ReadWallClocks, partition::WakeFollower,
-                           partition::ReportFeed, partition::FollowClock, partition::FollowHead,
-                           partition::RecordLogs, partition::RecordThroughHead, partition::ClockCommand,
-                           partition::ReadHeaders, partition::ReadEpoch, partition::FetchDimension,
-                           partition::FindRecords, partition::ErasureCommand, partition::WriteRows,
-                           partition::CheckLeading, partition::RestatePeriod, partition::AwaitLevel>();
+  description.add_messages<
+      partition::ReadWallClock, partition::ReadWallClocks, partition::WakeFollower, partition::ReportFeed,
+      partition::FollowClock, partition::FollowHead, partition::RecordLogs, partition::RecordThroughHead,
+      partition::ClockCommand, partition::ReadHeaders, partition::ReadEpoch, partition::FetchDimension,
+      partition::FindRecords, partition::ErasureCommand, partition::WriteRows, partition::CheckLeading,
+      partition::TellOfWrites, partition::RestatePeriod, partition::AwaitLevel>();
   description.add_messages<publication::ListSenders, publication::FindPeriods, publication::WritePeriod,
                            erasure::FlushLakes, erasure::ListSetAside>();
   description.add_messages<query::ListSessions, query::InterruptSessions, query::CancelByKey,

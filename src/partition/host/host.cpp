@@ -5,6 +5,7 @@
 #include "base/handle.h"
 #include "partition/host/hosted_table.h"
 #include "partition/host/restore_gate.h"
+#include "partition/host/unheard.h"
 #include "partition/replica/colocated_store.h"
 #include "partition/routing/audit_notes.h"
 #include "partition/table/placement.h"
@@ -76,6 +77,10 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, C
       rpc.serve<CheckLeading>([this](Caller /*caller*/, CheckLeading request) -> Task<Redirects> {
         co_return find(request.table)->not_led(request.table, std::move(request.partitions));
       }));
+  handlers_.push_back(rpc.serve<TellOfWrites>([this](Caller /*caller*/, TellOfWrites request) {
+    std::shared_ptr<HostedTable> table = find(request.table);
+    return log_unheard(router_.runtime(), std::move(table), std::move(request));
+  }));
   handlers_.push_back(rpc.serve<AwaitLevel>([this](Caller /*caller*/, AwaitLevel request) -> Task<Redirects> {
     const std::shared_ptr<HostedTable> table = find(request.table);
     co_return (co_await table->read(request.table, std::move(request.partitions), request.level)).redirected;

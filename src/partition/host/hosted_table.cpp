@@ -7,6 +7,7 @@
 #include "base/unexpected.h"
 #include "partition/clock/client.h"
 #include "partition/clock/closed_time.h"
+#include "partition/host/unheard.h"
 #include "partition/table/placement.h"
 #include "partition/table/small_dimension.h"
 
@@ -392,14 +393,9 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   auto write = std::make_shared<Write>(*table(id), std::move(request), std::move(frames), answer);
   if (!is_trusted) write->check_values(table(id)->rules);
   write->place = std::move(place);
-  for (UnheardWrite& taken : unheard) {
-    taken.taken_at = clock()->reading().marks.watermark.value_or(kBeginningOfTime);
+  for (const UnheardWrite& taken : unheard) {
     for (const PartitionId partition : partitions) {
-      if (Leader* leader = leader_of(id, partition))
-        leader->amend([&](PartitionState& header) {
-          taken.taken_at = std::max(taken.taken_at, header.seal);
-          add_unheard(header.unheard, taken);
-        });
+      if (Leader* leader = leader_of(id, partition)) take_unheard(*this, *leader, taken);
     }
   }
   submit(id, std::exchange(write, nullptr), partitions);

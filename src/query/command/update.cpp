@@ -77,7 +77,8 @@ Task<uint64_t> change_records(SessionState& session, Target target, RecordChange
   const std::shared_ptr<feed::Request> request = co_await begin_edits(session, table);
   std::shared_ptr<void> expected = request->expect(times_chosen(changes, *table));
   request->end_input();
-  co_await request->announce();
+  co_await (session.in_transaction() ? make_known(session, *request, request->announce())
+                                     : request->announce());
   RecordEditor editor(session, table, deletes ? RecordEditor::Kind::kDelete : RecordEditor::Kind::kUpdate,
                       request);
   const bool repeats_safely =

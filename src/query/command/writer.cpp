@@ -4,6 +4,7 @@
 #include "column/flags.h"
 #include "expr/evaluator.h"
 #include "feed/key_order.h"
+#include "partition/routing/tell_of_write.h"
 #include "query/bind/column_rules.h"
 #include "query/command/reference_table.h"
 #include "query/parse/errors.h"
@@ -95,7 +96,7 @@ class StreamWriter : public Writer {
                  bytes);
   }
 
-  Task<> ask_to_begin() override { return request_.ask_to_begin(); }
+  Task<> ask_to_begin() override { return make_known(session_, request_, request_.ask_to_begin()); }
   std::shared_ptr<void> note_wait() override { return request_.note_wait(); }
   feed::Request* request() override { return &request_; }
 
@@ -103,6 +104,8 @@ class StreamWriter : public Writer {
     request_.end_input();
     co_await wait_for_fewer_than(1);
     const feed::Tally& tally = request_.tally();
+    if (transaction() != nullptr && tally.rows == feed::Tally().rows)
+      co_await make_known(session_, request_, request_.announce());
     if (feed::Transaction* whole = transaction()) whole->take_progress(request_);
     co_await request_.finish();
     co_await warn_of_frozen_windows(session_, request_.table()->id, request_.earliest_change());
@@ -295,6 +298,12 @@ Task<partition::TablePtr> ready_for_records(SessionState& session, partition::Ta
   session.check_writable();
   if (!session.draft.defines(table->id)) co_return table;
   co_return co_await session.commit_definition(table);
+}
+
+Task<> make_known(SessionState& session, const feed::Request& request, Task<> announcing) {
+  const Instant deadline = session.engine.runtime().now() + kWritePatience;
+  co_await announcing;
+  co_await partition::tell_a_partition(session.engine.router(), request.table(), request.unheard(), deadline);
 }
 
 Task<std::shared_ptr<feed::Request>> begin_edits(SessionState& session, partition::TablePtr table) {

@@ -58,6 +58,9 @@ Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
 
 // For an UPDATE or DELETE, which holds the watermark as any write does.
 Task<std::shared_ptr<feed::Request>> begin_edits(SessionState& session, partition::TablePtr table);
+// For a write that a client may see running before it has sent a row: a stream, or a transaction. If
+// `announcing` does not reach the table's clock, a partition logs it. Throws if none does.
+Task<> make_known(SessionState& session, const feed::Request& request, Task<> announcing);
 
 // Whether a statement may take that much for a further write, which only adds speed.
 bool can_spare(const SessionState& session, size_t bytes);

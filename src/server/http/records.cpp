@@ -10,6 +10,7 @@
 #include "format/print.h"
 #include "format/readers/local_times.h"
 #include "format/scan.h"
+#include "partition/routing/tell_of_write.h"
 #include "query/parse/errors.h"
 #include "query/service.h"
 #include "query/wide_writes.h"
@@ -224,9 +225,20 @@ class RecordsCall {
     return terms;
   }
 
+  Task<> ask_to_begin() {
+    co_await upload_.ask_to_begin();
+    try {
+      co_await partition::tell_a_partition(call_.services.feeds.router(), table_, upload_.unheard(),
+                                           call_.arrived_at + kPatience);
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kUnavailable)) throw;
+      is_unknown_ = true;
+    }
+  }
+
   Task<Bytes> read_body(size_t wanted_bytes) {
     Connection& connection = call_.connection;
-    if (connection.owes_continue()) co_await upload_.ask_to_begin();
+    if (connection.owes_continue()) co_await ask_to_begin();
     Bytes piece = co_await connection.read_body(wanted_bytes);
     // Its client is keeping it waiting, so it is a stream.
     if (piece.size() < wanted_bytes && !connection.has_whole_body()) upload_.stop_gathering();
@@ -248,7 +260,7 @@ class RecordsCall {
           causes_.emplace(unsaved_.row_of(invalid.row), invalid.cause.message());
       }
       // After one wait in vain the rest is only counted, so that the reply is not long in coming.
-      const bool gave_up = upload_.tally()[Outcome::kUnacknowledged] > 0 || unsaved_.full();
+      const bool gave_up = is_unknown_ || upload_.tally()[Outcome::kUnacknowledged] > 0 || unsaved_.full();
       co_await upload_.add(std::move(*records), gave_up ? 0s : kPatience - waited);
     }
   }
@@ -340,6 +352,7 @@ class RecordsCall {
   partition::TablePtr table_;
   RecordStream stream_;
   Upload upload_;
+  bool is_unknown_ = false;  // Neither the clock nor a partition has heard of it, so it must write nothing.
 };
 
 }  // namespace
