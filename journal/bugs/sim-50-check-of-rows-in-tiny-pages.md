@@ -6,4 +6,6 @@
 - **Fix.** A subscriber of a view of rows in tiny pages must have the rows or the notice within 60 s, and the rows within 20 ms more for each page that the table's records fill. So that limit is longer than it was. All other subscribers must still have the rows within 60 s.
 - **A view two levels up.** The 5 s of a final were already not asked of such a view, nor of one directly on it. Seed 2320 asked them of a view on the latter, whose source took 4.1 s over a burst. It reads the same pages, so both rules now cover every view with a view of rows under it.
 - **Not built.** Fetching a window's next pages ahead would shorten this. With pages of the real size, a round trip is a small part of a page's time.
-- **Test.** Those seeds take the same steps, and pass. Seed 2597 had the same message, and was not traced.
+- **Test.** Those seeds take the same steps, and pass.
+- **Seed 2597 had another cause,** which was traced later on the same commit. Its subscriber had a row policy and `emit=changes`. A restatement waited 30 s, since a window in pages had just been sent whole. While it was being sent, a window came into doubt, so it was planned anew (`ChangeFollower::start_over`), and waited 30 s more for the windows that it had itself just sent.
+  The notice came 35 s after the change, and the right rows 74 s after it. So no promise was broken, and nothing was lost. The seed passes because its pages allow more time than that, and not because they took it. The second wait remains.
