@@ -198,8 +198,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     const auto found = peers_.find(address);
     if (found == peers_.end() || address == network_.self()) return false;
     Peer& peer = found->second;
-    if (peer.calls.empty() || peer.suspected_since || (peer.has_spoken && peer.silent_ticks <= 2))
-      return false;
+    const bool answers_pings = peer.has_spoken && peer.silent_ticks <= 2 && peer.unanswered_ticks <= 3;
+    if (peer.calls.empty() || peer.suspected_since || answers_pings) return false;
     if (!std::exchange(peer.pinged, true)) transmit(address, Lane::kUrgent, {.kind = Kind::kPing});
     return true;
   }

@@ -24,7 +24,8 @@ Peers::Peers(Rpc& rpc, Listener listener)
           [this](const Address& from, Envelope envelope) { receive(from, std::move(envelope)); })),
       testifying_(rpc.serve<HasLost>([this](Caller /*caller*/, HasLost request) -> Task<bool> {
         const auto peer = peers_.find(request.peer);
-        co_return peer != peers_.end() && peer->second.silent;
+        // One that has gone deaf still sends its heartbeats.
+        co_return peer != peers_.end() && (peer->second.silent || rpc_.suspects(request.peer));
       })),
       going_between_(rpc.serve<Reaches>([this](Caller /*caller*/, Reaches request) -> Task<bool> {
         // A detour does not go on by another.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "consensus/protocol.h"
 #include "runtime/system_runtime.h"
 #include "sim_runtime/world.h"
 
@@ -57,6 +58,16 @@ TEST_F(PeersTest, ANodeThatSharesNoGroupWithItsWatcherIsHeardAndItsCallsSucceed)
   a.watches = true;
   EXPECT_TRUE(world.run(b.call_slowly()));
   EXPECT_TRUE(a.hears_other());
+}
+
+TEST_F(PeersTest, ANodeTestifiesThatAPeerWhichHasGoneDeafIsLost) {
+  a.watches = b.watches = true;
+  Rpc asker(world.add_client().runtime());
+  world.run_for(1s);
+  EXPECT_EQ(world.run(asker.call("a:1", HasLost{"b:1"}, 1s)), false);
+  world.cut("a:1", "b:1");
+  world.run_for(1400ms);
+  EXPECT_EQ(world.run(asker.call("a:1", HasLost{"b:1"}, 1s)), true);
 }
 
 TEST_F(PeersTest, ANodeThatIsNotHeardLosesItsPeerThoughThatGoesOnTalking) {

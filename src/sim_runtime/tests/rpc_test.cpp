@@ -122,6 +122,19 @@ TEST_F(RpcTest, ARequestMayOutlastAPauseUntilItsTimeout) {
   EXPECT_EQ(world.run(client.call("b:1", PatientEcho{{"again"}}, 4s)).value_or(""), "again");
 }
 
+TEST_F(RpcTest, APeerThatTalksButLeavesPingsUnansweredIsDoubted) {
+  const auto wait = [&]() -> Task<> { std::ignore = co_await client.call("b:1", Echo{"never", 1h}, 1h); };
+  const auto talk = [&]() -> Task<> {
+    for (;; co_await sleep(b.runtime(), 50ms)) server.send("a:1", Note{});
+  };
+  TaskScope tasks;
+  tasks.spawn(wait());
+  tasks.spawn(talk());
+  EXPECT_FALSE(world.run_until([&] { return world.elapsed() > 100ms && client.doubts("b:1"); }, 5s));
+  world.cut("a:1", "b:1");
+  EXPECT_TRUE(world.run_until([&] { return client.doubts("b:1"); }, 1s));
+}
+
 TEST_F(RpcTest, ALateReplyDoesNotVouchForAPeerThatHasGoneDeaf) {
   const auto call_early = [this]() -> Task<> {
     EXPECT_TRUE(co_await client.call("b:1", Echo{"early", 950ms}, 30s));
