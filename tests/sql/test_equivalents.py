@@ -88,7 +88,7 @@ def test_a_file_of_reals_is_a_duplicate_after_its_field_has_become_a_column(shar
     "lag(n) OVER ()", "lead(n, 2) OVER ()", "row_number() OVER ()", "first_value(n) OVER ()",
     "sum(n) OVER (ROWS UNBOUNDED PRECEDING)", "max(n) OVER (ROWS BETWEEN 2 PRECEDING AND 3 FOLLOWING)",
     "last_value(n) OVER (ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING)"])
-@pytest.mark.parametrize("step, rows", [("n * 2", 25), ("n + 1", 4200)])
+@pytest.mark.parametrize("step, rows", [("n * 2", 25), ("n + 1", 1500)])
 def test_a_limit_ends_a_recursion_under_a_window_function(shared_cluster: Cluster, call: str, step: str,
                                                           rows: int) -> None:
     def first_rows(order: str, end: str) -> list[tuple[object, ...]]:

@@ -16,7 +16,7 @@ bool rows_equal(std::span<const Column> columns, size_t a, size_t b) {
 }
 
 // Beyond so many rows, a start makes a block only each time that it has doubled.
-constexpr size_t kEagerRowsMax = 4096;
+constexpr size_t kEagerRowsMax = 1024;
 
 // How many later rows can bear on a row's value, in a window without an order. Nothing if any number can.
 std::optional<int64_t> rows_ahead(const WindowCall& call) {
@@ -90,7 +90,7 @@ class WindowStage : public Stage {
 
  private:
   void start_block() {
-    if (held_.size() == 0) return;
+    if (held_.size() == (rows_ahead_ ? given_ : 0)) return;
     const size_t rows = held_.size();
     begin_block(std::exchange(held_, BatchBuilder(types_)).view(), rows);
   }
