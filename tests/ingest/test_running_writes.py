@@ -197,6 +197,12 @@ def test_nor_does_a_running_edit_of_history_that_rounds_the_time(meters: Meters,
         assert names_in_final(meters, 110) is None
 
 
+def test_an_edit_may_compare_values_that_have_no_order(meters: Meters) -> None:
+    meters.save(reading(1, 105, extra={"phase": 1}), reading(2, 105), feed="north")
+    meters.node.sql(f"DELETE FROM {meters.table} WHERE extra->'phase' = '1'")
+    assert meters.node.sql(f"SELECT meter FROM {meters.table}") == [(2,)]
+
+
 @pytest.mark.parametrize("statement", ["DELETE FROM {}", "UPDATE {} SET kw = 2"])
 def test_a_transaction_that_begins_with_an_edit_holds_the_watermark(meters: Meters, statement: str) -> None:
     meters.node.sql(insert(meters, 105).decode())

@@ -5,6 +5,7 @@
 #include "expr/evaluator.h"
 #include "expr/rewrite.h"
 #include "expr/steadiness.h"
+#include "expr/types.h"
 #include "partition/replica/find_records.h"
 #include "query/bind/change.h"
 #include "query/command/reference_table.h"
@@ -37,7 +38,7 @@ Timestamp end_of_limit(const Expr& term, const Expr& time) {
   constexpr Duration kSetBackMax = 2h;
   constexpr TimeRange kSearched{Timestamp(), Timestamp(24h * 365 * 1000)};
   const bool is_limit = term.is_call("<") || term.is_call("<=") || term.is_call("=");
-  if (!is_limit || !term.args[1].is_constant()) return kEndOfTime;
+  if (!is_limit || !expr::is_time(term.args[0].type) || !term.args[1].is_constant()) return kEndOfTime;
   const Expr limit = term.is_call("=") ? expr::call("<=", term.args) : term;
   if (expr::witnesses_of_steadiness(limit, time).empty()) return kEndOfTime;
   // A call that fails is not folded.
