@@ -20,6 +20,15 @@ bool are_copied(const OpenStatus& open) {
 
 }  // namespace
 
+size_t bytes_only_in(const Panes& older, const Panes& newer) {
+  size_t bytes = 0;
+  for (const SharedPane& pane : older.list) {
+    const Timestamp start = pane->range.begin;
+    if (std::ranges::count(newer.within({start, start + 1us}), pane) == 0) bytes += pane->memory_bytes;
+  }
+  return bytes;
+}
+
 Timestamp PaneSnapshot::unheld_through(const Windows& windows) const {
   if (sealed.begin == kBeginningOfTime) return sealed.begin;
   const Timestamp through = windows.last_starting_by(sealed.begin - 1us).end;

@@ -6,10 +6,14 @@
 
 namespace millrace::window {
 
+// The memory of the panes that `newer` no longer has.
+size_t bytes_only_in(const Panes& older, const Panes& newer);
+
 // What a merger has of a set at one moment. Immutable, and safe on any thread.
 struct PaneSnapshot : SealedStatus {
   // The end of the last window that is too early for these panes.
   Timestamp unheld_through(const Windows& windows) const;
+  CutName cut() const { return {sealed.end, changes.restated}; }
   Basis basis_of(TimeRange window) const;
   // `marks` are no older than the panes.
   AsOf as_of(TimeRange window, const partition::ClockState& marks) const;

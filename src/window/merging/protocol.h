@@ -70,6 +70,10 @@ struct ReadWindows {
     std::vector<SharedWindowVersion> window_versions;  // In the order asked for.
     Since<9> since_9;
     Spread spread;  // A shard that is not among those says nothing else.
+    // If it is of sealed panes alone: the first cut that covers every shard's.
+    std::optional<CutName> cut;
+    bool is_at_one_cut = true;
+    uint32_t last_change = 0;  // No shard has a change of a later restatement.
   };
 
   using Reply = partition::FromRole<Answer>;
@@ -93,6 +97,7 @@ struct ReadWindows {
   Since<9> since_9;
   bool awaits_panes =
       false;  // The reader would rather wait for a set that is behind or stuck than read the table.
+  std::optional<CutName> cut;  // Closed windows are to come from the first cut that covers this.
 };
 
 // One page of a merger's piece of a large window. It is refused with kClockMoved if that is no longer to be

@@ -29,6 +29,8 @@ constexpr Duration kHurriedRestMin = 500ms;
 constexpr Duration kRefreshHeadStart = 200ms;
 // A set that owes more than this does not share a round with those that owe less.
 constexpr Duration kShortReread = 1min;
+// A reader of open windows waits this long for a shard that keeps being a seal behind the others.
+constexpr Duration kHeldBackMax = 5s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSuspension = 1min;
 // A leader may hear of a pause before this merger does, and of its end later.
@@ -203,6 +205,7 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
   progress.owed = progress.changes.stale.within(range);
   progress.wholly_restated = progress.owed.empty() ? progress.changes.restated : 0;
   progress.may_be_thinned = sealed.state.thinned_before != kBeginningOfTime;
+  progress.promised.reset();
   progress.sealable.reset();
   progress.moved = {};
   progress.stamp = {};
@@ -328,6 +331,7 @@ void PullPlanner::start_rounds(std::span<Progress* const> sets, const Moment& mo
     effects.wake_at = std::min(effects.wake_at, state.resting_until);
     return false;
   };
+  choose_steps(sets, moment);
   // A seal whose time the read mark has just passed then waits for that slice, which all sets share.
   for (const Lane lane : {Lane::kSlices, Lane::kLargeSlices}) {
     while (is_free(lane) && start_slice(lane, sets, moment, effects)) continue;
@@ -405,14 +409,21 @@ void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const M
                                               : Priority::kPane,
                        moment);
   pull.terms.is_overdue = is_long || lane == Lane::kRereads;
+  std::vector<Progress*> ready;
+  std::optional<Timestamp> step;  // The earliest, since all are answered from one cut.
   for (Progress* const one : sets) {
     Progress& progress = *one;
     const bool is_at_work =
         progress.phase != Phase::kRestoring && progress.sealed_through != kBeginningOfTime;
     if (is_at_work && !progress.is_sealing() && progress.merging[Round::Kind::kSeal] == 0 &&
         seal_lane(progress, moment) == lane && is_in_step(progress.changes, moment.clock.marks))
-      add_to_seal(progress, moment, pull, effects);
+      ready.push_back(one);
   }
+  for (const Progress* const progress : ready) {
+    if (const std::optional<Timestamp> own = next_step(*progress, moment))
+      step = std::min(*own, step.value_or(*own));
+  }
+  for (Progress* const progress : ready) add_to_seal(*progress, step, moment, pull, effects);
   start_round(Round::Kind::kSeal, lane, std::move(pull), moment, effects);
 }
 
@@ -428,11 +439,10 @@ PullPlanner::Lane PullPlanner::seal_lane(const Progress& progress, const Moment&
   return progress.is_large() || reads_much ? Lane::kLargeFinals : Lane::kFinals;
 }
 
-// Unless it has nothing to ask for.
-void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pull, Effects& effects) const {
+// As far as it can be sealed now.
+Timestamp PullPlanner::seal_target(const Progress& progress, const Moment& moment) const {
   const partition::ClockState& marks = moment.clock.marks;
   const PaneSet& set = *progress.set;
-  const Timestamp from = progress.sealed_through;
   const Timestamp read_through = progress.open.end();
   Timestamp target = progress.sealable_under(marks.seal());
   if (target > read_through && (progress.is_reading() || reads_in_steps(progress, moment)))
@@ -443,7 +453,26 @@ void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pu
   // If the live sets are late too, it joins them, since the leaders are about to read the rest for those.
   if (progress.phase == Phase::kCatchingUp && live_read_through_ < target)
     target = sealable(set, live_read_through_);
-  target = std::max(target, from);
+  return std::max(target, progress.sealed_through);
+}
+
+// When a seal round may take over from a refresh that is under way.
+Instant PullPlanner::takes_over_at(const Progress& progress, bool seals) {
+  const bool is_urgent = seals && progress.owed.empty() && !progress.is_refreshing_for_reader();
+  return progress.updating ? progress.updating.since + (is_urgent ? kRefreshHeadStart : kLongRefresh)
+                           : Instant::min();
+}
+
+// Unless it has nothing to ask for. With a `step`, the round is only for the sets that seal by then.
+void PullPlanner::add_to_seal(Progress& progress, std::optional<Timestamp> step, const Moment& moment,
+                              Pull& pull, Effects& effects) const {
+  const partition::ClockState& marks = moment.clock.marks;
+  const PaneSet& set = *progress.set;
+  const Timestamp from = progress.sealed_through;
+  const Timestamp read_through = progress.open.end();
+  Timestamp target = seal_target(progress, moment);
+  if (step) target = std::clamp(sealable(set, *step), from, target);
+  if (target == from && progress.owed.empty() && (step || progress.lags)) return;
 
   const ChangesHeld& changes = progress.changes;
   const bool restates = changes.restated != marks.restatements_done();
@@ -456,9 +485,7 @@ void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pu
     if (restates) effects.wake_at = std::min(effects.wake_at, restates_from);
     return;
   }
-  const bool is_urgent = target > from && progress.owed.empty() && !progress.is_refreshing_for_reader();
-  if (const Instant until = progress.updating.since + (is_urgent ? kRefreshHeadStart : kLongRefresh);
-      progress.updating && moment.now < until) {
+  if (const Instant until = takes_over_at(progress, target > from); moment.now < until) {
     effects.wake_at = std::min(effects.wake_at, until);
     return;
   }
@@ -466,7 +493,9 @@ void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pu
   const Timestamp seal = !progress.owed.empty()   ? from
                          : target <= read_through ? target
                                                   : seal_end(set, {read_through, target}, progress.stretches);
-  add_update(progress, seal, is_busy_ && !purges ? seal : kEndOfTime, moment, pull).held.stale =
+  // In steps, later panes may have been read after the cut.
+  const bool leaves_rest = (is_busy_ || progress.goes_in_steps) && !purges;
+  add_update(progress, seal, leaves_rest ? seal : kEndOfTime, moment, pull).held.stale =
       first_of(set, progress.owed, progress.stretches);
   progress.sealing_through = seal;
   progress.seal_target = target;
@@ -507,6 +536,7 @@ void PullPlanner::start_round(Round::Kind kind, Lane lane, Pull pull, const Mome
   if (pull.sets.empty()) return;
   last_round_ = next_round();
   pull.terms.is_apart = is_slow(pull.sets[0].set->id);
+  pull.terms.limit = limit_of(kind, pull);
   pull.terms.together |= moment.now < together_until_;
   effects.rounds.emplace_back(last_round_, kind, lane, moment.now, std::move(pull), last_erasure_);
   ++lane_of(effects.rounds.back()).rounds;
@@ -549,6 +579,7 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
     if (known == sets_.end()) continue;
     Progress& progress = known->second;
     const bool is_update = progress.updating.round == round.id;
+    if (!has_failed) note_held_back(progress, round, *pulled, moment);
     std::optional<Edit> edit;
     if (PanesFound* const found = has_failed ? nullptr : &pulled->sets[i]; found == nullptr) {
       // It is asked for again.
@@ -564,7 +595,9 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
     } else if (is_refresh) {
       edit = absorb_refresh(progress, round, asked, *found, *pulled, moment);
       // If that has not given a reader its panes, it had better compute its windows from the records.
-      if (moment.now - round.started >= kLongRefresh || is_cut_off(*progress.set))
+      if (moment.now - round.started >= kLongRefresh ||
+          moment.now - progress.held_back_since.value_or(moment.now) >= kHeldBackMax ||
+          is_cut_off(*progress.set))
         progress.refreshes.absorb(round.id);
     } else if (progress.straggling.end(round.id)) {
       edit = absorb_stragglers(progress, round, asked.open->held_time(), *found, *pulled, moment);
@@ -629,7 +662,7 @@ Edit PullPlanner::absorb_update(Progress& progress, const Round& round, const Pu
   }
   const OpenVersion version = is_understood ? OpenVersion::of(found.open) : OpenVersion();
   const TimeRange replaced =
-      progress.open.bring_up(set, seal, through, {pulled.cut, version, round.pull.terms.level.restated});
+      progress.open.bring_up(set, seal, through, {pulled.cut, version, restated_by(round, pulled)});
   progress.sealed_through = seal;
   progress.changes.clock_version = std::max(progress.changes.clock_version, pulled.clock_version);
 
@@ -640,7 +673,7 @@ Edit PullPlanner::absorb_update(Progress& progress, const Round& round, const Pu
             {std::min(unexpired_from(set, asked.held.range.begin, cutoff), seal), seal},
             replaced,
             std::move(found.panes)};
-  absorb_changes(progress, round, asked, std::move(found.changes), edit);
+  absorb_changes(progress, round, asked, std::move(found.changes), pulled, edit);
   // Its pairs may be at odds with the sealed ones now. A reader that still waits for it reads the table.
   if (set.reach > 0us && progress.open.has_tail() && !asked.open->tail) {
     dropped = progress.open.drop_from(kEndOfTime);
@@ -655,7 +688,7 @@ Edit PullPlanner::absorb_update(Progress& progress, const Round& round, const Pu
 }
 
 void PullPlanner::absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked,
-                                 ChangesFound found, Edit& edit) const {
+                                 ChangesFound found, const Pulled& pulled, Edit& edit) const {
   ChangesHeld& changes = progress.changes;
   const Timestamp seam = asked.held.range.end;
   progress.sealable = found.seal == kEndOfTime ? asked.range.end : sealable(*progress.set, found.seal);
@@ -665,11 +698,14 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
     edit.purges = changes.purged < to_purge_ && changes.restated >= to_purge_ &&
                   progress.updating_through == kEndOfTime;
     if (edit.purges) changes.purged = changes.restated;
-    changes.restated = round.pull.terms.level.restated;
-    progress.confirmations.absorb(round.id);
+    changes.restated = std::max(changes.restated, restated_by(round, pulled));
+    // It does not rest between the steps to the restatement that it has asked for.
+    if (changes.restated < round.pull.terms.level.restated)
+      progress.restates_from = progress.hurries_from = {};
     progress.needed_from = std::max(progress.needed_from, progress.set->needed_from(seam));
   }
   changes.last = std::max({changes.last, changes.restated, found.last});
+  if (goes_forward) confirm(progress, round.id, pulled.is_held_back);
   changes.positions = std::move(found.positions);
   // A stretch is stale as a whole, since its panes may be joined.
   if (goes_forward && changes.stale.overlaps({seam - 1us, seam}))

@@ -20,6 +20,10 @@
 //   kRefresh     Updates all panes and reads the tail, from the same snapshots, for revisions and readers. It
 //                does without the partitions that have no leader, and so finds out which those are.
 //
+// In a table with several shards, live sets go in *steps*. Their sealed panes stop at the cut of each seal
+// and restatement, which is the same for all shards. So their pieces agree, and they share their deltas'
+// scans. See NamedCuts.
+//
 // A set has one update at a time, and an answer is applied only to the panes that it was asked for. Sealed
 // stretches that no delta can bring to the cut are *stale*, and a set reads them again before it goes on.
 // Open panes are dropped instead.
@@ -138,6 +142,7 @@ class PullPlanner {
     Cadence cadence;
     ReadMarks read_marks;
     size_t slice_bytes_max = SIZE_MAX;  // For the answers that one lane waits for.
+    bool is_in_touch = true;            // With the clock.
   };
 
   struct Round {
@@ -301,6 +306,12 @@ class PullPlanner {
     bool is_history;
   };
 
+  // Sealed panes with this restatement have every change that was acknowledged before that round began.
+  struct Promised {
+    RoundId round;
+    uint32_t restated;
+  };
+
   struct Progress {
     // As sealable(). Every step asks, and the watermark has mostly not moved past an edge.
     Timestamp sealable_under(Timestamp watermark) const;
@@ -347,6 +358,11 @@ class PullPlanner {
     TimeRanges owed;
     uint32_t wholly_restated = 0;  // That of `changes`, when nothing was last owed.
     ReaderRounds confirmations;
+    std::optional<Promised> promised;
+    bool goes_in_steps = false;
+    bool lags = false;                       // A set that shares its rounds is past its next seal.
+    std::optional<Instant> held_back_since;  // The leaders have confirmed no round of it since then.
+    Instant held_back_at;
     Instant restates_from;              // Until then, a restatement alone is no reason for a round.
     Instant hurries_from;               // Nor is one that an erasure has hurried.
     std::optional<Timestamp> sealable;  // As in SealedStatus.
@@ -419,7 +435,10 @@ class PullPlanner {
 
   void start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   Lane seal_lane(const Progress& progress, const Moment& moment) const;
-  void add_to_seal(Progress& progress, const Moment& moment, Pull& pull, Effects& effects) const;
+  Timestamp seal_target(const Progress& progress, const Moment& moment) const;
+  static Instant takes_over_at(const Progress& progress, bool seals);
+  void add_to_seal(Progress& progress, std::optional<Timestamp> step, const Moment& moment, Pull& pull,
+                   Effects& effects) const;
   Pull::Set& add_update(Progress& progress, Timestamp seal, Timestamp through, const Moment& moment,
                         Pull& pull) const;
   std::optional<Edit> absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked,
@@ -427,7 +446,14 @@ class PullPlanner {
   Edit absorb_update(Progress& progress, const Round& round, const Pull::Set& asked, PanesFound& found,
                      const Pulled& pulled, const Moment& moment);
   void absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked, ChangesFound found,
-                      Edit& edit) const;
+                      const Pulled& pulled, Edit& edit) const;
+
+  // These are in pull_planner_steps.cpp.
+  void choose_steps(std::span<Progress* const> sets, const Moment& moment) const;
+  std::optional<Timestamp> next_step(const Progress& progress, const Moment& moment) const;
+  std::optional<CutLimit> limit_of(Round::Kind kind, const Pull& pull) const;
+  void note_held_back(Progress& progress, const Round& round, const Pulled& pulled, const Moment& moment);
+  static void confirm(Progress& progress, RoundId round, bool is_held_back);
 
   // These are in pull_planner_open.cpp.
   static size_t rounds_max(Lane lane, const LaneState& state, const Moment& moment);
@@ -489,6 +515,8 @@ class PullPlanner {
 };
 
 size_t cells_in(std::span<const PackedPane> panes);
+// The restatement that a round's answer has.
+uint32_t restated_by(const PullPlanner::Round& round, const Pulled& pulled);
 // Whether panes with these changes can give finals. Nobody knows what a loss takes until it is done, and
 // their windows would lack their label if only a peer knew what a restatement changed.
 bool is_in_step(const ChangesHeld& changes, const partition::ClockState& marks);

@@ -203,7 +203,7 @@ std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& r
   progress.reading.erase(progress.reading.begin());
   Edit edit = progress.edit(Edit::Kind::kSlice);
   edit.added = std::move(found.panes);
-  const OpenTime::Source source{pulled.cut, OpenVersion::of(found.open), round.pull.terms.level.restated};
+  const OpenTime::Source source{pulled.cut, OpenVersion::of(found.open), restated_by(round, pulled)};
   return progress.finish(std::move(edit), progress.open.add_slice(*progress.set, slice.end, source));
 }
 
@@ -247,7 +247,7 @@ std::optional<Edit> PullPlanner::absorb_stragglers(Progress& progress, const Rou
     dropped = drop_unknown(progress, time.end, found, moment.now);
   }
   if (!is_empty(time))
-    progress.open.bring_up(time, {pulled.cut, OpenVersion::of(found.open), round.pull.terms.level.restated});
+    progress.open.bring_up(time, {pulled.cut, OpenVersion::of(found.open), restated_by(round, pulled)});
   progress.refresh_at =
       std::max(progress.refresh_at, moment.cadence.after(round.started, kUpdateGap, kUpdateStep));
 
@@ -415,8 +415,9 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
     const bool is_needed = needs_update(progress, next, moment);
     is_local &= !is_needed;
     if (is_needed) progress.refresh_at = moment.cadence.after(moment.now, kUpdateGap, kUpdateStep);
-    const bool updates = is_needed && !progress.updating && progress.sealed_through != kBeginningOfTime &&
-                         is_in_step(progress.changes, moment.clock.marks);
+    const bool updates =
+        is_needed && !progress.updating && (!progress.lags || progress.refreshes.is_wanted) &&
+        progress.sealed_through != kBeginningOfTime && is_in_step(progress.changes, moment.clock.marks);
     Pull::Set& asked = updates ? add_update(progress, progress.sealed_through, kEndOfTime, moment, pull)
                                : pull.sets.emplace_back(progress.empty_request());
     if (updates && next.revises) asked.held.stale = stale_again(progress);
@@ -506,9 +507,9 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
     if (is_whole) note_whole_tail(progress, round, records_in(found.open.tail), moment);
     std::ranges::copy_if(found.open.tail, std::back_inserter(edit.added),
                          [&](const PackedPane& pane) { return pane.range.begin >= progress.open.end(); });
-    const OpenTime::Source source{pulled.cut, OpenVersion::of(found.open), round.pull.terms.level.restated};
+    const OpenTime::Source source{pulled.cut, OpenVersion::of(found.open), restated_by(round, pulled)};
     edit = progress.finish(std::move(edit), progress.open.add_tail(is_whole, source));
-    const bool has_all = pulled.missing.empty() && progress.open.has_one_cut() &&
+    const bool has_all = pulled.missing.empty() && !pulled.is_held_back && progress.open.has_one_cut() &&
                          (is_updated || progress.sealed_through == kBeginningOfTime);
     if (has_all && progress.refreshes.begun == round.id) {
       progress.refreshes.absorb(round.id);

@@ -21,15 +21,6 @@ bool can_fail(const ViewPlan& plan) {
          std::ranges::any_of(plan.outputs, [](const expr::Expr& output) { return expr::can_fail(output); });
 }
 
-size_t bytes_only_in(const Panes& older, const Panes& newer) {
-  size_t bytes = 0;
-  for (const SharedPane& pane : older.list) {
-    const Timestamp start = pane->range.begin;
-    if (std::ranges::count(newer.within({start, start + 1us}), pane) == 0) bytes += pane->memory_bytes;
-  }
-  return bytes;
-}
-
 struct Step {
   std::vector<std::pair<size_t, WindowChange>> changes;  // By view.
   std::map<size_t, Timestamp> failed_through;            // Likewise.

@@ -431,7 +431,7 @@ Task<> ShardCombiner::join_changed() {
 }
 
 ResultDelta ShardCombiner::join(ViewId view, Parts& parts, const ResultLog& whole) {
-  ResultDelta news = parts.copies.join(view, whole);
+  ResultDelta news = parts.copies.join(view, whole, context_.runtime.metrics());
   parts.has_given_finals |= news.through > whole.through();
   for (size_t shard = 0; shard < parts.copies.count(); ++shard) {
     Source& source = sources_[parts.first_source + shard];

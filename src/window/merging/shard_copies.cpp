@@ -37,7 +37,7 @@ void ShardCopies::trim(Instant added_by, size_t bytes_max, Timestamp kept_after)
   for (ResultLog& copy : copies_) copy.trim(added_by, bytes_max / copies_.size(), kept_after);
 }
 
-ResultDelta ShardCopies::join(ViewId view, const ResultLog& whole) {
+ResultDelta ShardCopies::join(ViewId view, const ResultLog& whole, Metrics& metrics) {
   ResultDelta news{view, kBeginningOfTime, kEndOfTime, UINT32_MAX, copies_[0].last_loss()};
   for (const ResultLog& copy : copies_) {
     if (copy.last_loss() != news.last_loss) return {view, kBeginningOfTime, kBeginningOfTime};
@@ -64,6 +64,7 @@ ResultDelta ShardCopies::join(ViewId view, const ResultLog& whole) {
   for (const auto& [end, shards] : finals) {
     if (news.finals.emplace_back(placed(joined(shards), spread_))->is_consistent()) continue;
     // Subscribers read the windows that the log has skipped.
+    ++metrics["window_finals_disputed_total"];
     news.finals.clear();
     news.from = end;
   }

@@ -25,7 +25,7 @@ class ShardCopies {
   // As ResultLog::trim(), with `bytes_max` for all together.
   void trim(Instant added_by, size_t bytes_max, Timestamp kept_after);
   // What `whole` lacks. A window is joined when every shard has passed it.
-  ResultDelta join(ViewId view, const ResultLog& whole);
+  ResultDelta join(ViewId view, const ResultLog& whole, Metrics& metrics);
 
  private:
   void join_revisions(ResultDelta& news);

@@ -63,6 +63,7 @@ ShardLeader::Set::Set(SharedPaneSet set_in, Restater::Shared& shared, size_t pie
                                           part.count > 1 && (can_regroup || part.is_by_value),
                                           part.count > 1 && !set->dimensions.empty(), part.is_by_value)),
       holding(panes->holding()),
+      cuts(shared.context),
       publisher(shared.context, shared.log_set, piece_bytes_max, cost),
       restater(shared, piece_bytes_max),
       edits(shared.context.runtime, 1),
@@ -114,7 +115,8 @@ PullPlanner::Moment ShardLeader::moment() const {
           {clock_->time().earliest.time_since_epoch() - now.time_since_epoch(),
            std::max<Duration>(10ms, 1ms * nodes)},
           table ? ReadMarks::of(clock_->reading(), table->options.lateness) : ReadMarks(),
-          context_.memory->limit_bytes / 4};
+          context_.memory->limit_bytes / 4,
+          clock_->in_touch()};
 }
 
 void ShardLeader::wake() {
@@ -493,6 +495,7 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
     set.copied.clear();
     for (const PackedPane& pane : edit.added) set.copied.push_back(pane.id);
   }
+  if (kind == Edit::Kind::kStart || edit.purges) set.cuts.clear();
   if (!edit.read_again.empty()) ++context_.runtime.metrics()["window_stale_rereads_total"];
   if (kind == Edit::Kind::kSlice) ++context_.runtime.metrics()["window_slices_merged_total"];
   if (is_of_sealed_panes && kind != Edit::Kind::kStart &&
@@ -516,6 +519,7 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
     set.holding = std::move(applied.holding);
     set.holding.is_large = context_.tuning.is_large(set.holding.panes->keys.rows);
     if (is_current(set)) merger_.set_is_large(set.set->id, set.holding.is_large);
+    if (is_of_sealed_panes) set.cuts.note(set.holding, marks().cutoff);
     progressed_.notify();
     if (kind == Edit::Kind::kStart) note_start(set);
     if (applied.wants_thinning && is_current(set)) merger_.allow_thinning(set.set->id);

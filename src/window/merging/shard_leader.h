@@ -4,6 +4,7 @@
 
 #include "base/bugs.h"
 #include "partition/host/table_metrics.h"
+#include "window/merging/kept_cuts.h"
 #include "window/merging/kept_pages.h"
 #include "window/merging/read_blocks.h"
 #include "window/merging/restater.h"
@@ -90,6 +91,7 @@ class ShardLeader {
     std::shared_ptr<MergedPanes> panes;
     PaneSnapshot holding;        // After the last edit that has been applied.
     std::vector<PaneId> copied;  // Those that the replica has, in order.
+    KeptCuts cuts;
     Publisher publisher;
     Restater restater;
     std::set<ViewId> views;

@@ -87,7 +87,9 @@ Task<std::optional<ReadWindows::Answer>> ShardLeader::answer(Address /*node*/, R
     if (!spread.has(shard_.index)) co_return ReadWindows::Answer{.spread = spread};
     if (const SharedSet set = set_of(request.view)) {
       ShardRead read{request, asked_after, members_.at(request.view).binding, set->holding};
-      const Readiness ready = read.readiness(merger_, moment());
+      Readiness ready = read.readiness(merger_, moment());
+      if (request.cut && ready == Readiness::kSealedPanes && read.is_held(ready))
+        ready = read.go_to_cut(set->cuts, merger_);
       if (request.shows_states) {
         Binding binding = *read.binding;
         binding.view = showing_states(binding.view, *context_.router.table(request.role.table));

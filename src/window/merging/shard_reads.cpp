@@ -77,6 +77,15 @@ Readiness ShardRead::readiness(PullPlanner& planner, const PullPlanner::Moment& 
   return has_all ? Readiness::kAllPanes : Readiness::kSealedPanes;
 }
 
+Readiness ShardRead::go_to_cut(const KeptCuts& cuts, PullPlanner& planner) {
+  const CutName wanted = request.cut.value();
+  const PaneSet& set = *holding.panes->set;
+  if (const PaneSnapshot* const kept = cuts.find(wanted)) holding = *kept;
+  if (holding.cut().covers(wanted) && !holding.awaits_rereading) return Readiness::kSealedPanes;
+  if (holding.changes.restated < wanted.restated) planner.ask_for_restatement(set.id);
+  return !planner.is_cut_off(set) || request.awaits_panes ? Readiness::kNotYet : Readiness::kNoPanes;
+}
+
 TimeRange ShardRead::held(Readiness ready) const {
   return {holding.unheld_through(binding->view->windows) + 1us,
           ready == Readiness::kAllPanes ? kEndOfTime : std::min(holding.sealed.end, request.watermark) + 1us};
@@ -98,6 +107,8 @@ ReadWindows::Answer ShardRead::answer(Readiness ready, const partition::ClockSta
     const AsOf as_of = holding.as_of(result.window, marks);
     answer.window_versions.push_back(encoded(std::move(result), basis, paging, as_of));
   }
+  if (ready == Readiness::kSealedPanes) answer.cut = holding.cut();
+  answer.last_change = holding.changes.last;
   answer.rest = left_of(request.ends, sweep.ends, swept.rest, request.descending);
   return answer;
 }

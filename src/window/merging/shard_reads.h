@@ -1,7 +1,7 @@
 // Answers a read of one view from a merger's panes.
 #pragma once
 
-#include "window/merging/merged_panes.h"
+#include "window/merging/kept_cuts.h"
 #include "window/merging/protocol.h"
 
 namespace millrace::window {
@@ -13,6 +13,8 @@ struct ShardRead {
   // Which panes can answer it. If that takes a pull, it asks the planner for one. Throws kClockMoved if the
   // reader has yet to hear of a loss.
   Readiness readiness(PullPlanner& planner, const PullPlanner::Moment& moment) const;
+  // After that has given kSealedPanes, for a request that names a cut. It then has the panes of that cut.
+  Readiness go_to_cut(const KeptCuts& cuts, PullPlanner& planner);
   // The ends of the windows that those panes hold.
   TimeRange held(Readiness ready) const;
   // Whether they hold the first that it asks for.

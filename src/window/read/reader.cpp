@@ -7,7 +7,7 @@
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/read/lost_windows.h"
-#include "window/read/shard_answers.h"
+#include "window/read/one_cut.h"
 #include "window/source/survey.h"
 
 namespace millrace::window {
@@ -17,12 +17,6 @@ constexpr uint32_t kWindowsWantedMax = 1024;
 constexpr int kEmptyWindowsAtOnce = 256;
 constexpr int kPatchedWindowsMax = 64;
 constexpr size_t kSoughtKeysMax = 64;
-// Of shards that do not agree.
-constexpr int kAsksMax = 4;
-// A reader of changed windows then goes on asking. It pauses once for each busy slice's worth of records that
-// it would otherwise scan.
-constexpr Duration kAgreementPause = 500ms;
-constexpr uint64_t kPausesMax = 40;
 // A reader that will take what there is must not spend all its time waiting for the clock.
 constexpr Duration kIncompleteClockPatience = 1500ms;
 constexpr Duration kIncompleteMergerPatience = 2s;
@@ -273,26 +267,14 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
                       view_->shows_states};
   request.awaits_panes = demands_.required && demands_.required->awaits_panes;
   try {
-    const bool has_pending = request.has_pending;
-    for (int asked = 1;; ++asked) {
-      ReadWindows::Answer answer = co_await read_shards(context_, request, ShardCombiner::For::kThisNode);
-      std::optional<uint64_t> records;  // Of the largest window whose pieces differ.
-      for (const SharedWindowVersion& window_version : answer.window_versions) {
-        if (!window_version->is_consistent())
-          records = std::max(records.value_or(0), window_version->basis.records);
-      }
-      if (!records) co_return answer;
-      const uint64_t pauses = is_for_changes(demands_.required)
-                                  ? std::min(*records / (context_.tuning.busy_slice_records + 1), kPausesMax)
-                                  : 0;
-      if (std::cmp_greater_equal(asked, kAsksMax + pauses)) co_return answer;
-      ++context_.runtime.metrics()["window_shard_disagreements_total"];
-      // On slow nodes, the rounds that many readers ask for keep the shards apart. The next seal or
-      // restatement brings them together.
-      request.together = asked < kAsksMax;
-      request.has_pending = request.together || has_pending;
-      if (!request.together) co_await sleep(context_.runtime, kAgreementPause);
+    ReadWindows::Answer answer =
+        co_await read_at_one_cut(context_, request, is_for_changes(demands_.required));
+    // The panes of a named cut may be older than those that the mergers' row changes lead on from.
+    if (request.cut && request.is_for_subscriber) {
+      for (SharedWindowVersion& one : answer.window_versions)
+        off_record_.add({one->result.window.end, one->result.window.end + 1us});
     }
+    co_return answer;
   } catch (const Error& error) {
     if (!request_.allow_incomplete || !error.is(sqlstate::kUnavailable)) throw;
   }
@@ -449,7 +431,8 @@ void WindowReader::keep_consistent(ReadWindows::Answer& answer, TimeRange ends) 
 
 // No merger knows such a version, so no row changes lead on from it.
 SharedWindowVersion WindowReader::marked_if_disputed(SharedWindowVersion window_version) const {
-  if (!disputed_.contains(window_version->result.window.end)) return window_version;
+  const Timestamp end = window_version->result.window.end;
+  if (!disputed_.contains(end) && !off_record_.contains(end)) return window_version;
   const auto marked = std::make_shared<WindowVersion>(*window_version);
   marked->last_move = UINT32_MAX;
   return marked;
@@ -459,6 +442,7 @@ Task<WindowReader::Stretch> WindowReader::take_from_mergers(TimeRange ends) {
   const Timestamp first = request_.descending ? ends.end - 1us : ends.begin;
   if (disputed_.contains(first)) {
     const TimeRange some = view_->windows.trimmed(intersection(ends, disputed_.stretch_around(first)));
+    ++context_.runtime.metrics()["window_disputes_recomputed_total"];
     Stretch stretch = co_await take_recomputed(some);
     stretch.rest = left_of(ends, some, stretch.rest, request_.descending);
     co_return stretch;

@@ -143,6 +143,7 @@ class WindowReader final : public Reading {
   EndSet altered_;
   // The windows whose versions no merger knows, as when the shards would not agree. Those are recomputed.
   EndSet disputed_;
+  EndSet off_record_;  // Those that came from the mergers, though no row changes lead on from them.
 
   Sources sources_;
   Recomputation recomputation_;

@@ -14,6 +14,12 @@ ReadWindows::Answer joined(const ReadWindows& request, std::span<const ReadWindo
   ReadWindows::Answer all{.held = {}};
   for (const ReadWindows::Answer& shard : shards) all.held = intersection(all.held, shard.held);
   if (std::ranges::any_of(shards, [](const ReadWindows::Answer& shard) { return !shard.rest; })) return all;
+  all.cut = shards[0].cut;
+  for (const ReadWindows::Answer& shard : shards) {
+    all.is_at_one_cut &= shard.is_at_one_cut && shard.cut == shards[0].cut;
+    all.last_change = std::max(all.last_change, shard.last_change);
+    all.cut = all.cut && shard.cut ? std::optional(all.cut->with(*shard.cut)) : std::nullopt;
+  }
   TimeRange done = request.ends;
   for (const ReadWindows::Answer& shard : shards) {
     if (is_empty(*shard.rest)) continue;

@@ -1,5 +1,6 @@
 #include "window/source/pane_source.h"
 
+#include "base/finalized.h"
 #include "base/handle.h"
 #include "window/definition/milestone.h"
 #include "window/source/deltas.h"
@@ -61,17 +62,21 @@ Task<PullPanes::Reply> PaneSource::answer(PullPanes request, std::vector<KnownSe
     const auto answer_from = [&](std::vector<Snapshot> some) -> Task<> {
       const auto latest = std::make_shared<RecentSnapshots::Taken>(terms.table, terms.level, next_id,
                                                                    asked_at, std::move(some));
-      const RecentSnapshots::SharedTaken taken = snapshots_.choose(
-          request, meeting.get(), latest, newest_base(scans_, request, *latest->origin).get());
+      const RecentSnapshots::SharedTaken taken = choose(request, meeting.get(), latest, reply);
       Answered answered;
       try {
         answered = co_await answer_merger(context_, scans_, other_shards_, request, sets, *taken);
       } catch (const Error& error) {
-        if (!error.is(sqlstate::kBusy)) snapshots_.note_failure(*taken);
+        if (error.is(sqlstate::kBusy)) throw;
+        snapshots_.note_failure(*taken);
+        cuts_.forget(terms.table, taken->views);
         throw;
       }
       auto& [found, cut] = answered;
       note_latest(latest->views, found);
+      // Another pull may have pinned its cut while this one waited.
+      if (!taken->origin->leads_to(*latest->origin, {.end = kBeginningOfTime}))
+        note_latest(taken->views, found);
       reply.cut.merge(cut);
       for (size_t i = 0; i < reply.sets.size(); ++i) reply.sets[i].add(std::move(found[i]));
       if (reply.sets.empty()) reply.sets = std::move(found);
@@ -83,6 +88,26 @@ Task<PullPanes::Reply> PaneSource::answer(PullPanes request, std::vector<KnownSe
   }
   fit_in_message(reply.sets);
   co_return reply;
+}
+
+RecentSnapshots::SharedTaken PaneSource::choose(const PullPanes& request, RecentSnapshots::Meeting* meeting,
+                                                const RecentSnapshots::SharedTaken& latest,
+                                                PullPanes::Reply& reply) {
+  const PullTerms& terms = request.terms;
+  RecentSnapshots::SharedTaken usual =
+      snapshots_.choose(request, meeting, latest, newest_base(scans_, request, *latest->origin).get());
+  if (!terms.limit || !is_finalized()) return usual;
+  const RecentSnapshots::Taken& newest = terms.level.confirmed ? *usual : *latest;
+  NamedCuts::Found found = cuts_.find(request, usual->views, newest.views, newest.next_id, newest.at);
+  reply.restated = std::min(reply.restated, found.restated);
+  if (cut_of(found.views) == usual->origin->cut) return usual;
+  partition::ReadLevel level = terms.level;
+  reply.is_held_back |= std::exchange(level.confirmed, false);
+  level.restated = std::min(level.restated, found.restated);
+  return snapshots_.keep(std::make_shared<RecentSnapshots::Taken>(
+                             terms.table, std::move(level), std::min(found.next_id, newest.next_id),
+                             std::min(found.taken_at, newest.at), std::move(found.views)),
+                         terms.shard);
 }
 
 bool PaneSource::holds_up_finals(partition::TableId table) const {

@@ -6,6 +6,7 @@
 
 #include "window/source/answer.h"
 #include "window/source/backlog_gate.h"
+#include "window/source/named_cuts.h"
 #include "window/source/pinned_snapshots.h"
 
 namespace millrace::window {
@@ -28,12 +29,15 @@ class PaneSource {
   };
 
   Task<std::vector<partition::Snapshot>> read(const PullPanes& request, PullPanes::Reply& reply) const;
+  RecentSnapshots::SharedTaken choose(const PullPanes& request, RecentSnapshots::Meeting* meeting,
+                                      const RecentSnapshots::SharedTaken& latest, PullPanes::Reply& reply);
   Task<> answer_reader(const PullPanes& request, std::span<const KnownSet> sets,
                        std::vector<partition::Snapshot> views, PullPanes::Reply& reply);
 
   const Context& context_;
   std::list<Seal> sealing_;
   RecentSnapshots snapshots_{context_.runtime, context_.tuning.snapshots_kept_for};
+  NamedCuts cuts_{context_};
   BacklogGate backlogs_{context_.runtime};
   PinnedSnapshots pinned_{context_};
   ScanQueue queue_{context_};

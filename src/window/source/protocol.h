@@ -51,6 +51,27 @@ inline CutPosition cut_of(const partition::Snapshot& view) {
   return {view.header.doubted_in, view.position, position_of(view)};
 }
 
+// What the table's clock calls a cut: a seal and a restatement. A leader pins one snapshot for it, so it
+// means the same to every shard. See NamedCuts.
+struct CutName {
+  bool covers(CutName other) const { return sealed >= other.sealed && restated >= other.restated; }
+  // The first that covers both.
+  CutName with(CutName other) const {
+    return {std::max(sealed, other.sealed), std::max(restated, other.restated)};
+  }
+  bool operator==(const CutName&) const = default;
+
+  Timestamp sealed = kBeginningOfTime;
+  uint32_t restated = 0;
+};
+
+// A pull goes no further than the first cut that has this seal, or a restatement after this one.
+struct CutLimit {
+  Timestamp seal = kEndOfTime;
+  uint32_t restated_after = UINT32_MAX;
+  uint32_t held_restated = 0;  // Its panes have this one already, so it never goes back before that.
+};
+
 // The sealed panes that a merger has. A seal brings them, and its own panes, to one place in each log.
 struct HeldPanes {
   TimeRange range{kEndOfTime, kEndOfTime};
@@ -280,6 +301,7 @@ struct PullTerms {
   // other sets' finals, and before all history. Its priority is kPane if it reads little, and otherwise
   // kRevision.
   bool is_overdue = false;
+  std::optional<CutLimit> limit;  // With kSeal, for the live sets of a table with several shards.
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.
@@ -302,6 +324,8 @@ struct PullPanes {
     uint64_t clock_version = 0;
     // A small dimension that was out of reach, if partitions went unserved for that.
     std::optional<partition::TableId> lacked_dimension;
+    uint32_t restated = UINT32_MAX;  // If the limit has kept it from a later one.
+    bool is_held_back = false;       // The limit has kept it from being confirmed.
   };
 
   PullTerms terms;

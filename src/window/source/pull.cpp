@@ -221,6 +221,8 @@ class Collector {
     pulled_.cutoff = std::max(pulled_.cutoff, reply.cutoff);
     pulled_.clock_version = std::max(pulled_.clock_version, reply.clock_version);
     pulled_.is_consistent &= reply.is_consistent;
+    pulled_.restated = std::min(pulled_.restated, reply.restated);
+    pulled_.is_held_back |= reply.is_held_back;
     for (const auto& [partition, place] : reply.cut) {
       if (reply.omits_positions && place.changes.count > 0) omitted_[partition] = place.changes;
     }
@@ -359,7 +361,9 @@ Task<PullPanes::Reply> gather(const Context& context, Pull request, std::vector<
              .cutoff = pulled.cutoff,
              .is_consistent = pulled.is_consistent,
              .cut = std::move(pulled.cut),
-             .clock_version = pulled.clock_version};
+             .clock_version = pulled.clock_version,
+             .restated = pulled.restated,
+             .is_held_back = pulled.is_held_back};
 }
 
 }  // namespace millrace::window

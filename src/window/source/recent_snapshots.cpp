@@ -109,6 +109,14 @@ RecentSnapshots::SharedTaken RecentSnapshots::choose(const PullPanes& request, M
   return use(first != kept_.end() ? first->taken : std::move(latest), request.terms.shard);
 }
 
+RecentSnapshots::SharedTaken RecentSnapshots::keep(SharedTaken taken, Shard shard) {
+  const auto same = std::ranges::find_if(kept_, [&](const Kept& kept) {
+    return !kept.has_failed && kept.taken->table == taken->table && *kept.taken->origin == *taken->origin &&
+           kept.taken->level.dimensions == taken->level.dimensions && kept.taken->next_id == taken->next_id;
+  });
+  return use(same != kept_.end() ? same->taken : std::move(taken), shard);
+}
+
 RecentSnapshots::SharedTaken RecentSnapshots::use(SharedTaken taken, Shard shard) {
   auto kept = std::ranges::find(kept_, taken, &Kept::taken);
   if (kept == kept_.end()) kept = kept_.emplace(kept_.end(), taken);

@@ -1,8 +1,8 @@
 // The snapshots from which a leader has lately answered the mergers.
 //
-// It answers the other shards from the same ones, so that they share scans and their results agree: see AsOf.
-// That only spares work, since results that do not agree are never put together. A merger may also come back
-// for the cells that removed records have spoilt.
+// It answers the other shards from the same ones, so that they share scans, and their revisions mostly agree.
+// NamedCuts sees to closed windows. A merger may also come back for the cells that removed records have
+// spoilt.
 #pragma once
 
 #include <list>
@@ -40,6 +40,8 @@ class RecentSnapshots {
   // The oldest that the request could have been answered from, or else `latest`. None is behind `scanned`,
   // the newest of the bases that it can use, which may be null. They are kept while the result is held.
   SharedTaken choose(const PullPanes& request, Meeting* meeting, SharedTaken latest, const Origin* scanned);
+  // The same for snapshots that are not its to choose.
+  SharedTaken keep(SharedTaken taken, Shard shard);
   // Call it when an answer from `taken` has failed. They may have a damaged file that the partition has since
   // replaced, so they are not chosen again.
   void note_failure(const Taken& taken);

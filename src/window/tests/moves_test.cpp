@@ -83,10 +83,40 @@ class Moves : public ClusterTest {
       write({}, sealed());
       EXPECT_TRUE(world->run_until([&] { return subscriber.final_through >= sealed(); }, 5s));
     }
+    expect_every_message_to_count_each_once();
+  }
+
+  // Reads the last closed window again and again, with its pending changes.
+  Task<> keep_reading(size_t node) {
+    Runtime& runtime = nodes[node].machine->runtime();
+    for (; is_moving; co_await sleep(runtime, 30ms)) {
+      const Timestamp end = std::min(sealed(), told[view->def->id].final_through);
+      const std::unique_ptr<Reading> reading =
+          nodes[node].windows->read({.view = view->def, .ends = {end, end + 1us}});
+      while (const std::optional<WindowResult> result = co_await reading->next()) {
+        expect_each_once(result->window, lines_of(result->rows));
+        ++closed_reads;
+      }
+    }
+  }
+
+  // Closes a window every `period`, and has a subscriber follow them while records keep moving.
+  void close_windows(Duration period, const std::function<void()>& before_each = [] {}) {
+    start_moving(60ms);
+    world->run_for(3s);
+    while (sealed_panes + 1 < kPanes) {
+      before_each();
+      ++sealed_panes;
+      write({}, sealed());
+      world->run_for(period);
+    }
+  }
+
+  void expect_every_message_to_count_each_once() {
     stop_moving();
     expect_finals(*view);
     Told again;
-    for (const EventPtr& event : subscriber.events) {
+    for (const EventPtr& event : told[view->def->id].events) {
       again.take(*event, 1);
       if (event->type != Event::Type::kWindow) continue;
       SCOPED_TRACE(name_of(event->status));
@@ -108,6 +138,7 @@ class Moves : public ClusterTest {
   const TestView* view = nullptr;
   int sealed_panes = kPanesPerWindow;
   bool is_moving = true;
+  int closed_reads = 0;
   TaskScope movers;
 };
 
@@ -118,7 +149,35 @@ TEST_F(Moves, FinalsAndRevisionsCountEachRecordOnceWithoutAScan) {
   EXPECT_EQ(metric("window_recomputations_total"), 0);
 }
 
-TEST_F(Moves, SoDoFinalsWhenAMergerStallsForLong) { follow(Emit::kFinal, 3500ms); }
+TEST_F(Moves, SoDoFinalsWhenAMergerStallsForLong) {
+  follow(Emit::kFinal, 3500ms);
+  EXPECT_EQ(metric("window_disputes_recomputed_total"), 0);
+}
+
+TEST_F(Moves, ReadersDoNotTakeAFarShardsFinalsApart) {
+  const size_t node = bystander();
+  subscribe(node, {.views = {view->def}, .emit = Emit::kFinal, .from = kBegin});
+  world->run_for(2s);
+  nodes[merger_of(view->def)].machine->distance = 150ms;
+  for (int reader = 0; reader < 4; ++reader) movers.spawn(keep_reading(node));
+  close_windows(5s, [&] { EXPECT_EQ(told[view->def->id].final_through, sealed()); });
+  expect_every_message_to_count_each_once();
+  EXPECT_GT(closed_reads, 20);
+  EXPECT_GT(metric("window_reads_at_named_cuts_total"), 0);
+  EXPECT_EQ(metric("window_finals_disputed_total"), 0);
+  EXPECT_EQ(metric("window_shard_disagreements_total"), 0);
+  EXPECT_EQ(metric("window_recomputations_total"), 0);
+}
+
+TEST_F(Moves, AShardThatIsSeveralSealsBehindMakesEachFinalAtItsCut) {
+  subscribe(bystander(), {.views = {view->def}, .emit = Emit::kFinal, .from = kBegin});
+  world->run_for(2s);
+  nodes[merger_of(view->def)].machine->distance = 150ms;
+  close_windows(100ms);
+  expect_every_message_to_count_each_once();
+  EXPECT_EQ(metric("window_finals_disputed_total"), 0);
+  EXPECT_EQ(metric("window_recomputations_total"), 0);
+}
 
 TEST_F(Moves, SoDoesAWindowAfterEachOfItsRowChanges) {
   follow(Emit::kChanges, 50ms);
@@ -133,7 +192,7 @@ TEST_F(Moves, SoDoReadsOfClosedAndOpenWindowsWithoutAScan) {
   EXPECT_EQ(metric("window_recomputations_total"), 0);
 }
 
-TEST_F(Moves, WindowsComeFromTheRecordsIfTheShardsNeverMeet) {
+TEST_F(Moves, OpenWindowsComeFromTheRecordsIfTheShardsNeverMeet) {
   const size_t reader = bystander();
   movers.spawn(stutter(*nodes[merger_of(view->def)].machine));
   read_often(reader, 1, 200ms);
@@ -146,14 +205,14 @@ class MovesInLargeWindows : public Moves {
   MovesInLargeWindows() { view_tuning.busy_slice_records = 0; }
 };
 
-TEST_F(MovesInLargeWindows, SubscribersWaitForTheShardsToAgreeOnChangedWindows) {
+TEST_F(MovesInLargeWindows, AMergerThatKeepsStallingStillAgreesOnChangedWindows) {
   subscribe(bystander(), {.views = {view->def}, .emit = Emit::kChanges, .from = kBegin});
   world->run_for(2s);
   start_moving(200ms);
   movers.spawn(stutter(*nodes[merger_of(view->def)].machine));
-  EXPECT_TRUE(world->run_until([&] { return metric("window_shard_disagreements_total") > 3; }, 5min));
-  stop_moving();
-  expect_finals(*view);
+  world->run_for(30s);
+  expect_every_message_to_count_each_once();
+  EXPECT_EQ(metric("window_shard_disagreements_total"), 0);
   EXPECT_EQ(metric("window_recomputations_total"), 0);
 }
 
