@@ -73,6 +73,8 @@ Task<std::string> warning_of_frozen_windows(partition::Router& router,
       }
       continue;
     }
+    // Nothing has expired, and the windows' ends take a pass over all the views.
+    if (marks->retained_from() == kBeginningOfTime) continue;
     const partition::WindowEnds ends = demands_of(*state)[table].window_ends;
     for (const catalog::Views::Ptr& view : views) {
       const partition::RollupMark* mark = marks->rollups.of_view(view->plan_id());
