@@ -215,6 +215,24 @@ TEST(ScaleTest, FollowersHearOfEachWholeSecondAtOnceButNotOfEveryMoveWithinIt) {
   EXPECT_LT(heard.size(), 50);
 }
 
+TEST(ScaleTest, ASealThatIsAwaitedDoesNotWaitForTheBeat) {
+  LoadedCluster cluster(3);
+  cluster.rows = 500;
+  cluster.start_feeds(40);
+  partition::Router& router = cluster[0].router;
+  std::vector<Duration> waits;
+  for (int seal = 0; seal < 21; ++seal) {
+    cluster.world.run_for(101ms + 3ms * seal);
+    const Duration began = cluster.world.elapsed();
+    // Ahead of where the feeds take the watermark.
+    const Timestamp time = floor_to(cluster.world.wall_time(), 1s) - 6s + 1s * (seal / 5) + 1ms * seal;
+    cluster.world.run(partition::seal(router, cluster.table->id, time));
+    waits.push_back(cluster.world.elapsed() - began);
+  }
+  std::ranges::sort(waits);
+  EXPECT_LT(waits[waits.size() / 2], 18ms);  // Two commits. Half a beat more would be 27 ms.
+}
+
 // Each set in turn, so that some have a branch's relay or head and share it with a set that is sound.
 TEST(ScaleTest, AmongDozensOfNodesTheLossOfASetStopsNoOtherWritesOrReadingsOfTheClock) {
   LoadedCluster cluster(36);

@@ -38,6 +38,8 @@ class GroupCommit {
   // For the short searches that such rows need.
   JobBatcher& searches() { return searches_; }
 
+  // Has the next beat come at once.
+  void beat_now();
   // Calls `propose` at the next beat, unless it has been destroyed by then.
   void at_next_beat(std::weak_ptr<Callback> propose);
   // Returns then, so that another group's entry may share the beat's messages and sync.
@@ -59,7 +61,6 @@ class GroupCommit {
   }
   bool is_flooded() const { return period() >= CommitInterval::kPeriodMax / 2; }
   void await_beat();
-  void beat_now();
   void look_halfway(Instant due, Duration period);
   void collect();
   void beat();

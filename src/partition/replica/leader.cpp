@@ -189,6 +189,14 @@ void Leader::follow_clock() {
     std::erase_if(header.moved,
                   [&](const Moved& moved) { return moved.set_aside_through < header.aside_cutoff(); });
   });
+  hurry_seal(awaited_seal_);
+}
+
+void Leader::hurry_seal(Timestamp seal) {
+  if (seal > proposed_seal_) awaited_seal_ = std::min(awaited_seal_, seal);
+  if (header_.seal < awaited_seal_) return;
+  awaited_seal_ = kEndOfTime;
+  context_.group_commit.beat_now();
 }
 
 void Leader::end_doubt(Timestamp seal_of_clock) {
@@ -468,6 +476,7 @@ void Leader::log_entry(Proposal proposal, const Bytes& records, const LateRows& 
   proposal.earliest_change = late.earliest();
   if (header_changed_) write_memory_.forget_old();
   if (std::exchange(header_changed_, false) || !entry.aside.empty()) entry.header = to_stored(header_);
+  proposed_seal_ = header_.seal;
   Entry whole = entry;
   whole.records = records;
   if (through_ != nullptr)

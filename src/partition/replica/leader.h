@@ -71,6 +71,8 @@ class Leader {
   bool is_stalled() const;
   // Logs the clock's seal, cutoff and restatement, if they have moved.
   void follow_clock();
+  // Says that a read waits for this seal, which then does not wait for the beat.
+  void hurry_seal(Timestamp seal);
   // Logs the table's epoch and retention, if they have changed.
   void follow_table();
   // Logs the latest copies of the small dimensions that views join. Returns the entry that must then be
@@ -148,7 +150,9 @@ class Leader {
   Store& store_;
   PartitionState header_;  // As of the next entry, and as that has it: without its changes.
   bool header_changed_ = false;
-  std::optional<TimeRange> doubted_;  // The next entry marks it.
+  Timestamp proposed_seal_ = header_.seal;
+  Timestamp awaited_seal_ = kEndOfTime;  // The earliest beyond that.
+  std::optional<TimeRange> doubted_;     // The next entry marks it.
   DimensionVersions small_dimensions_{context_.runtime.now()};
 
   std::vector<Part> waiting_;

@@ -198,6 +198,7 @@ Task<std::optional<Snapshot>> Replica::read(TableId table, ReadLevel level, Inst
       }
       co_return view;
     }
+    leader_->hurry_seal(level.sealed_through);
     if (!co_await changed_.wait_until(deadline)) break;
   }
   co_return std::nullopt;
