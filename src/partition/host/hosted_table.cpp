@@ -568,6 +568,19 @@ Task<Views> HostedTable::read(TableId table, std::vector<PartitionId> partitions
   co_return views;
 }
 
+std::optional<TableId> HostedTable::lacked_dimension(const ReadLevel& level, Instant began) const {
+  for (const TableId id : level.awaited_among(views_.small_dimensions)) {
+    const DimensionCopies::Copy* const copy = context_.dimension_copies.latest(id);
+    if (copy == nullptr || copy->asked_at < began) return id;
+  }
+  return std::nullopt;
+}
+
+Duration HostedTable::age_of_dimension(TableId dimension) const {
+  const DimensionCopies::Copy* const copy = context_.dimension_copies.latest(dimension);
+  return copy == nullptr ? 0us : context_.runtime.now() - copy->asked_at;
+}
+
 Task<std::optional<uint64_t>> HostedTable::tell_clock(UnheardWrites writes, Duration patience) {
   const auto make_request = [&] { return ClockCommand{table()->id, ClockCommand::NoteUnheard{writes}}; };
   const auto answer = co_await ask_role(router_, table()->id, kClock, patience, 2 * patience, make_request);

@@ -52,6 +52,10 @@ class HostedTable {
 
   Task<WriteRows::Reply> write(WriteRows request, const Address& sender, bool is_trusted);
   Task<Views> read(TableId table, std::vector<PartitionId> partitions, ReadLevel level);
+  // A small dimension that a read which began then has had to do without, if it served nothing for that.
+  std::optional<TableId> lacked_dimension(const ReadLevel& level, Instant began) const;
+  // Zero if this node has no copy of it.
+  Duration age_of_dimension(TableId dimension) const;
   Task<FindRecords::Reply> find(FindRecords request);
   Task<RestatePeriod::Reply> restate(RestatePeriod request);
   Task<ErasureCommand::Reply> answer(ErasureCommand command);

@@ -317,12 +317,19 @@ PullPlanner::Refresh PullPlanner::next_revision(const Progress& progress, const 
 PullPlanner::Refresh PullPlanner::next_refresh(const Progress& progress, Lane lane,
                                                const Moment& moment) const {
   const partition::ClockState& marks = moment.clock.marks;
-  if (progress.phase != Phase::kLive || progress.is_large() != (lane == Lane::kLargeRevisions) ||
-      progress.refreshing || progress.changes.last_loss != last_loss(marks.restatements_done(), marks))
+  // Its seals wait for a dimension without a word, and no live set need join that.
+  const bool only_probes = progress.phase == Phase::kCatchingUp && !progress.set->joined.empty();
+  if ((progress.phase != Phase::kLive && !only_probes) ||
+      progress.is_large() != (lane == Lane::kLargeRevisions) || progress.refreshing ||
+      progress.changes.last_loss != last_loss(marks.restatements_done(), marks))
     return {};
   const Instant probe_at =
       (progress.is_slow ? progress.own_lanes : lanes_.at(progress.set->joined)).at(lane).ended_at +
       moment.cadence.idle_period();
+  if (only_probes) {
+    if (!progress.is_sealing()) return {};
+    return {.at = std::max(probe_at, progress.updating.since + kStuckAfter), .is_probe = true};
+  }
   const bool can_have_tail = moment.now >= progress.tails_from && !is_behind(progress.set->id, marks.seal());
 
   // A partition that is lost or back changes the status of every window, which should not wait its turn.

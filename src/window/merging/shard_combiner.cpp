@@ -349,8 +349,10 @@ void ShardCombiner::revise(Outlet& outlet, SharedWindowVersion window_version) c
 void ShardCombiner::label(Outlet& outlet) const {
   if (audience_ == For::kBranch) return;
   for (const auto& [end, window_version] : outlet.result_log.provisional()) {
-    const Status status = window_version->basis.is_whole && log_set_.missing().empty() ? Status::kProvisional
-                                                                                       : Status::kIncomplete;
+    const Status status =
+        window_version->basis.is_whole && log_set_.missing().empty() && !outlet.result_log.lacked_dimension()
+            ? Status::kProvisional
+            : Status::kIncomplete;
     if (window_version->result.status == status) continue;
     WindowVersion labelled = *window_version;
     labelled.result.status = status;

@@ -47,6 +47,7 @@ ResultDelta ShardCopies::join(ViewId view, const ResultLog& whole, Metrics& metr
     news.through = std::min(news.through, copy.through());
     news.revised_from = std::max(news.revised_from, copy.revised_from());
     news.is_suspended |= copy.is_suspended();
+    news.lacked_dimension = std::max(news.lacked_dimension, copy.lacked_dimension());
   }
   if (news.last_loss == whole.last_loss()) news.from = std::max(news.from, whole.through());
   news.from = std::min(news.from, news.through);

@@ -386,6 +386,7 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
   if (pulled && pulled->missing.empty() && pulled->is_consistent) co_await settle_removals(round, pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
+  if (round.kind == PullPlanner::Round::Kind::kRefresh && !round.is_local) note_lacked_dimensions();
   std::optional<Timestamp> through;
   for (const Edit& edit : edits) {
     if (edit.kind == Edit::Kind::kSeal) through = std::max(through, {edit.sealed.end});

@@ -141,6 +141,7 @@ class ShardLeader {
   void give_up(Set& set, const Error& error);
   bool is_current(const Set& set) const;
 
+  void note_lacked_dimensions();
   void follow_suspensions(bool has_new_views);
   std::string names_of_views(std::span<const PaneSetId> sets) const;
   Duration finals_behind(const View& view, const Set& set) const;

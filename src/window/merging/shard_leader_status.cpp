@@ -157,6 +157,16 @@ Task<std::optional<std::set<PaneSetId>>> ShardLeader::answer(Address node, ShedL
   co_return suspensions_.sets();
 }
 
+void ShardLeader::note_lacked_dimensions() {
+  for (const auto& [view, outlet] : log_set_.outlets()) {
+    const SharedSet set = set_of(view);
+    const std::optional<partition::TableId> lacked = set ? merger_.lacked_dimension(*set->set) : std::nullopt;
+    if (outlet->result_log.lacked_dimension() == lacked) continue;
+    outlet->result_log.set_lacked_dimension(lacked);
+    log_set_.announce();
+  }
+}
+
 void ShardLeader::follow_suspensions(bool has_new_views) {
   const std::string resumed = names_of_views(suspensions_.take_lapsed(context_.runtime.now()));
   if (!resumed.empty() && shard_.index == 0) spdlog::info("resuming views that were suspended: {}", resumed);

@@ -6,6 +6,7 @@
 #include "window/definition/variants.h"
 #include "window/read/records.h"
 #include "window/sharing/sharing.h"
+#include "window/source/survey.h"
 
 namespace millrace::window {
 namespace {
@@ -48,7 +49,8 @@ Task<std::vector<PanesFound>> pull_changes(const Context& context, SharedPaneSet
   for (const std::optional<ChangesWanted>& kind : kinds)
     request.sets.push_back({.set = set, .range = range, .changes = kind});
   Pulled pulled = co_await pull(context, std::move(request), table->partition_ids(), kPatience);
-  if (!pulled.missing.empty()) throw partition::unreachable(*table, pulled.missing);
+  if (!pulled.missing.empty())
+    throw unreachable(context.router, table->id, pulled.missing, pulled.lacked_dimension);
   if (!pulled.is_consistent || set->whole_from(pulled.cutoff) > range.begin)
     throw Error(sqlstate::kUnavailable, "table \"{}\" has lost records meanwhile", table->name);
   co_return std::move(pulled.sets);

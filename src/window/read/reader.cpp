@@ -183,7 +183,7 @@ Task<> WindowReader::find_pending() {
       context_, table->id, confirmed_for(*view_->def), done, needs_all ? kWatchPatience : kWatchInterval,
       demands_.required ? demands_.required->watermark : kBeginningOfTime, demands_.missing);
   if (needs_all && !found.missing.empty()) {
-    left_out_ = partition::unreachable(*table, found.missing);
+    left_out_ = unreachable(context_.router, table->id, found.missing, found.lacked_dimension);
     if (!request_.allow_incomplete) throw Error(*left_out_);
   }
   // A restatement is done only once every partition has logged it, so any one of them can rule that out.
@@ -752,7 +752,8 @@ Task<> WindowReader::watch_partitions(Future<Outcome> outcome) const {
           context_,
           {table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, confirmed_for(*view_->def)},
           kWatchPatience);
-      if (!found.missing.empty()) throw partition::unreachable(*table, found.missing);
+      if (!found.missing.empty())
+        throw unreachable(context_.router, table->id, found.missing, found.lacked_dimension);
     }
   } catch (const std::exception& thrown) {
     const Error error = as_error(context_.runtime, thrown);

@@ -114,7 +114,7 @@ auto Recomputation::work(Job job) const {
 }
 
 std::optional<Error> Recomputation::warning() const {
-  if (!missing_.empty()) return partition::unreachable(*context_.router.table(view_->table()), missing_);
+  if (!missing_.empty()) return unreachable(context_.router, view_->table(), missing_, lacked_dimension_);
   return source_ ? source_->warning() : std::nullopt;
 }
 
@@ -233,7 +233,7 @@ Task<std::optional<DimensionStamp>> Recomputation::survey_dimensions(TimeRange t
                                   confirmed_for(*view_->def),
                                   required ? required->restated : UINT32_MAX},
                                  kPatience);
-  leave_out(std::move(found.missing));
+  leave_out(std::move(found.missing), found.lacked_dimension);
   source_counts_pending_ = std::ranges::any_of(found.changes, [&](const partition::Change& change) {
     const std::optional<partition::Change> effect = effect_of(change, Dependencies::of(*view_));
     return effect && effect->removes && effect->times.overlaps(time);
@@ -241,10 +241,12 @@ Task<std::optional<DimensionStamp>> Recomputation::survey_dimensions(TimeRange t
   co_return found.joined.transform([](const JoinedState& joined) { return joined.stamp; });
 }
 
-void Recomputation::leave_out(std::vector<partition::PartitionId> missing) {
+void Recomputation::leave_out(std::vector<partition::PartitionId> missing,
+                              std::optional<partition::TableId> lacked_dimension) {
   if (missing.empty()) return;
   if (!options_.allow_incomplete)
-    throw partition::unreachable(*context_.router.table(view_->table()), missing);
+    throw unreachable(context_.router, view_->table(), missing, lacked_dimension);
+  if (lacked_dimension) lacked_dimension_ = lacked_dimension;
   std::vector<partition::PartitionId> all;
   std::ranges::set_union(missing_, missing, std::back_inserter(all));
   missing_ = std::move(all);
@@ -731,7 +733,7 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(std::vecto
     for (const PanesFound& found : pulled.sets)
       seat_.cost()->add(SetCost::Work::kScanning, found.processor_time);
   } while (std::ranges::any_of(pulled.sets, &PanesFound::is_slow) && !std::exchange(is_slow_, true));
-  leave_out(pulled.missing);
+  leave_out(pulled.missing, pulled.lacked_dimension);
   if (!pulled.is_consistent && pin && pin->has_begun()) throw changed_during_read();
   if (!pulled.is_consistent) throw loss_during_read(*view_);
   if (view_->def->whole_from(pulled.cutoff) > part.begin)

@@ -58,7 +58,8 @@ class Recomputation {
   // Narrows `ends` to the windows that may have records.
   Task<TimeRange> skip_empty(TimeRange ends, const partition::ClockState& marks);
   // Throws unless results may be incomplete.
-  void leave_out(std::vector<partition::PartitionId> missing);
+  void leave_out(std::vector<partition::PartitionId> missing,
+                 std::optional<partition::TableId> lacked_dimension = {});
   // The partitions left out so far.
   const std::vector<partition::PartitionId>& missing() const { return missing_; }
   // Whether those or anything else has made its results incomplete, and what it has done without.
@@ -124,6 +125,7 @@ class Recomputation {
   Timestamp watermark_ = kBeginningOfTime;
   uint32_t last_loss_ = 0;  // That the panes come after.
   std::vector<partition::PartitionId> missing_;
+  std::optional<partition::TableId> lacked_dimension_;  // If that is why.
 
   // The groups that the store is for. A window with too many for this node is computed a part at a time.
   Shard slice_;

@@ -24,7 +24,8 @@ size_t ResultDelta::bytes() const {
 bool is_new(const ResultDelta& news, const Seen& seen) {
   if (news.last_loss != seen.last_loss) return news.last_loss > seen.last_loss;
   return news.through > seen.through || news.restated > seen.restated || !news.provisional.empty() ||
-         !news.changes.empty() || news.is_suspended != seen.is_suspended;
+         !news.changes.empty() || news.is_suspended != seen.is_suspended ||
+         news.lacked_dimension != seen.lacked_dimension;
 }
 
 SharedWindowVersion ResultLog::final_after(Timestamp end) const {
@@ -143,7 +144,8 @@ Seen ResultLog::seen(ViewId view, bool wants_provisional, bool wants_changes) co
           .provisional = wants_provisional ? std::optional(copied_through_) : std::nullopt,
           .wants_changes = wants_changes,
           .changes = changes_copied_through_,
-          .is_suspended = is_suspended_};
+          .is_suspended = is_suspended_,
+          .lacked_dimension = lacked_dimension_};
 }
 
 void ResultLog::add_changes_for(const Seen& seen, ResultDelta& news, size_t bytes_max) const {
@@ -166,7 +168,8 @@ void ResultLog::add_changes_for(const Seen& seen, ResultDelta& news, size_t byte
 
 bool ResultLog::may_have_news_for(const Seen& seen) const {
   return last_loss_ != seen.last_loss || through_ > seen.through || restated_ > seen.restated ||
-         is_suspended_ != seen.is_suspended || seen.provisional.value_or(last_stamp_) != last_stamp_ ||
+         is_suspended_ != seen.is_suspended || lacked_dimension_ != seen.lacked_dimension ||
+         seen.provisional.value_or(last_stamp_) != last_stamp_ ||
          (seen.wants_changes && seen.changes != last_changes_stamp_ && !changes_.empty());
 }
 
@@ -176,6 +179,7 @@ ResultDelta ResultLog::finals_for(const Seen& seen, size_t bytes_max) const {
   add_changes_for(seen, news, bytes_max);
   news.revised_from = revised_from_;
   news.is_suspended = is_suspended_;
+  news.lacked_dimension = lacked_dimension_;
   news.spread = seen.spread;
   if (seen.is_full && seen.last_loss == last_loss_) {
     news.from = news.through = std::min(through_, seen.through);
@@ -216,6 +220,7 @@ void ResultLog::apply(ResultDelta news, Instant now) {
   narrow_cover(news.cover);
   restate(news.restated);
   is_suspended_ = news.is_suspended;
+  lacked_dimension_ = news.lacked_dimension;
   for (SharedWindowVersion& window_version : news.finals) add_final(std::move(window_version), now);
   advance(news.through);
   stop_revising_before(news.revised_from);

@@ -31,6 +31,7 @@ struct Seen {
   // Some subscriber has yet to be sent the finals after this, though the copy may have them.
   Timestamp delivered = kEndOfTime;
   bool is_full = false;  // It takes no more finals until it has passed some on.
+  std::optional<partition::TableId> lacked_dimension;
 };
 
 // Which restatements and windows a log's row changes tell all about. The others must be read again.
@@ -64,6 +65,7 @@ struct ResultDelta {
   bool is_suspended = false;
   Since<9> since_9;
   Spread spread;  // If that is not the copy's, the rest means nothing.
+  std::optional<partition::TableId> lacked_dimension;
 };
 
 // Should the watermark be far behind, only this many of the newest provisional windows are revised.
@@ -93,6 +95,9 @@ class ResultLog {
   // Whether the view gets no further, for lack of processors.
   bool is_suspended() const { return is_suspended_; }
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
+  // A small dimension that the view joins, and waits for.
+  std::optional<partition::TableId> lacked_dimension() const { return lacked_dimension_; }
+  void set_lacked_dimension(std::optional<partition::TableId> dimension) { lacked_dimension_ = dimension; }
   // Null if there is none.
   SharedWindowVersion final_after(Timestamp end) const;
   const std::map<Timestamp, SharedWindowVersion>& provisional() const { return provisional_; }
@@ -180,6 +185,7 @@ class ResultLog {
   Stamp changes_copied_through_ = 0;
   Cover cover_;
   bool is_suspended_ = false;
+  std::optional<partition::TableId> lacked_dimension_;
 };
 
 // Whether a copy would be any further for it.

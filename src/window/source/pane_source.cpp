@@ -2,6 +2,7 @@
 
 #include "base/finalized.h"
 #include "base/handle.h"
+#include "partition/host/hosted_table.h"
 #include "window/definition/milestone.h"
 #include "window/source/deltas.h"
 #include "window/source/logged_pass.h"
@@ -17,6 +18,14 @@ using Purpose = PullTerms::Purpose;
 constexpr Duration kSealSlowAfter = 750ms;
 // Slower feeds would not help a slow set's seal that has taken this long.
 constexpr Duration kSealStuckAfter = 30s;
+
+void name_dimensions(std::span<const KnownSet> sets, partition::ReadLevel& level) {
+  std::set<partition::TableId> joined;
+  for (const KnownSet& known : sets)
+    joined.insert(known.set->dimensions.begin(), known.set->dimensions.end());
+  level.joins = !joined.empty();
+  level.dimensions.assign(joined.begin(), joined.end());
+}
 
 }  // namespace
 
@@ -37,11 +46,7 @@ PaneSource::PaneSource(const Context& context) : context_(context) {}
 
 Task<PullPanes::Reply> PaneSource::answer(PullPanes request, std::vector<KnownSet> sets) {
   PullTerms& terms = request.terms;
-  std::set<partition::TableId> joined;
-  for (const KnownSet& known : sets)
-    joined.insert(known.set->dimensions.begin(), known.set->dimensions.end());
-  terms.level.joins = !joined.empty();
-  terms.level.dimensions.assign(joined.begin(), joined.end());
+  name_dimensions(sets, terms.level);
   const std::shared_ptr<void> in_backlog = co_await backlogs_.pass(request);
   const std::shared_ptr<RecentSnapshots::Meeting> meeting = co_await snapshots_.meet(terms);
   const uint32_t next_id = context_.catalog.state()->next_id;
@@ -110,6 +115,16 @@ RecentSnapshots::SharedTaken PaneSource::choose(const PullPanes& request, Recent
                          terms.shard);
 }
 
+Task<std::optional<partition::TableId>> PaneSource::await_dimensions(partition::TableId table,
+                                                                     std::span<const KnownSet> sets) const {
+  partition::ReadLevel level;
+  name_dimensions(sets, level);
+  if (!level.joins) co_return std::nullopt;
+  const Instant began = context_.runtime.now();
+  co_await context_.partitions.read(table, {}, level);
+  co_return context_.partitions.find(table)->lacked_dimension(level, began);
+}
+
 bool PaneSource::holds_up_finals(partition::TableId table) const {
   return std::ranges::any_of(sealing_, [&, now = context_.runtime.now()](const Seal& seal) {
     const Duration taken = now - seal.since;
@@ -119,7 +134,10 @@ bool PaneSource::holds_up_finals(partition::TableId table) const {
 
 Task<std::vector<Snapshot>> PaneSource::read(const PullPanes& request, PullPanes::Reply& reply) const {
   const PullTerms& terms = request.terms;
+  const Instant began = context_.runtime.now();
   partition::Views views = co_await context_.partitions.read(terms.table, request.partitions, terms.level);
+  if (views.served.empty())
+    reply.lacked_dimension = context_.partitions.find(terms.table)->lacked_dimension(terms.level, began);
   // Such a pull needs every partition anyway. Without one that is merely slow, the others would be scanned
   // once for this shard, and again for the rest.
   const bool needs_all = terms.priority != Priority::kRevision || terms.is_for_stragglers || terms.is_overdue;

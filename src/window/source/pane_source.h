@@ -17,6 +17,9 @@ class PaneSource {
 
   // `sets` are the request's.
   Task<PullPanes::Reply> answer(PullPanes request, std::vector<KnownSet> sets);
+  // Returns one that those sets join, if it is out of reach.
+  Task<std::optional<partition::TableId>> await_dimensions(partition::TableId table,
+                                                           std::span<const KnownSet> sets) const;
   // Whether finals have long waited for this node's panes.
   bool holds_up_finals(partition::TableId table) const;
   PinnedSnapshots& pinned() { return pinned_; }

@@ -324,6 +324,7 @@ struct PullPanes {
     uint64_t clock_version = 0;
     // A small dimension that was out of reach, if partitions went unserved for that.
     std::optional<partition::TableId> lacked_dimension;
+    Duration lacked_for{};           // Since the node last reached that, if it ever has.
     uint32_t restated = UINT32_MAX;  // If the limit has kept it from a later one.
     bool is_held_back = false;       // The limit has kept it from being confirmed.
   };

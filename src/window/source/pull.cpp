@@ -137,6 +137,7 @@ class Collector {
       found.changes.positions.insert(boost::container::ordered_unique_range, omitted_.begin(),
                                      omitted_.end());
     }
+    if (pulled_.missing.empty()) pulled_.lacked_dimension.reset();
     co_return std::move(pulled_);
   }
 
@@ -195,12 +196,14 @@ class Collector {
     const Instant asked_at = context_.runtime.now();
     Result<PullPanes::Reply> reply = co_await call(node, message_for(node, asked), patience);
     const Instant now = context_.runtime.now();
-    if (request_.terms.purpose == PullTerms::Purpose::kOnce && now - asked_at >= 2 * Rpc::kSilenceMax)
-      scanned_until_ = now;
+    const bool has_scanned = now - asked_at >= 2 * Rpc::kSilenceMax && !(reply && reply->lacked_dimension);
+    if (request_.terms.purpose == PullTerms::Purpose::kOnce && has_scanned) scanned_until_ = now;
     if (!reply) co_return std::unexpected(reply.error());
     // A leader and the one that it has replaced may both answer.
     if (std::ranges::all_of(reply->served, [&](PartitionId id) { return is_missing(id); })) add(*reply);
 
+    // The leader has been searching for that dimension for as long as this would.
+    if (reply->lacked_dimension && reply->lacked_for >= patience) co_return partition::Redirects();
     // A merger has several rounds under way, and every shard has. All those would keep a new leader busy.
     if (from_ == From::kLeaders && request_.terms.purpose == PullTerms::Purpose::kSeal &&
         reply->served.empty() && ++refusals_ > kQuickRefusals)
@@ -217,6 +220,10 @@ class Collector {
 
   void add(PullPanes::Reply& reply) {
     pulled_.missing = without(pulled_.missing, reply.served);
+    if (reply.lacked_dimension || !reply.served.empty()) {
+      pulled_.lacked_dimension = reply.lacked_dimension;
+      pulled_.lacked_for = reply.lacked_for;
+    }
     pulled_.partitions += reply.served.size();
     pulled_.cutoff = std::max(pulled_.cutoff, reply.cutoff);
     pulled_.clock_version = std::max(pulled_.clock_version, reply.clock_version);
@@ -362,6 +369,8 @@ Task<PullPanes::Reply> gather(const Context& context, Pull request, std::vector<
              .is_consistent = pulled.is_consistent,
              .cut = std::move(pulled.cut),
              .clock_version = pulled.clock_version,
+             .lacked_dimension = pulled.lacked_dimension,
+             .lacked_for = pulled.lacked_for,
              .restated = pulled.restated,
              .is_held_back = pulled.is_held_back};
 }

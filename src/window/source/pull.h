@@ -29,8 +29,9 @@ struct Pulled {
   Cut cut;                                             // See PullPanes.
   uint64_t clock_version = 0;                          // Likewise.
   std::optional<partition::TableId> lacked_dimension;  // Likewise, if some are missing.
-  uint32_t restated = UINT32_MAX;                      // Likewise.
-  bool is_held_back = false;                           // Likewise.
+  Duration lacked_for{};
+  uint32_t restated = UINT32_MAX;  // Likewise.
+  bool is_held_back = false;       // Likewise.
 };
 
 // Waits until this node's reading of the clock has that version, or the clock's own if that is lower, and

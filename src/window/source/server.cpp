@@ -1,6 +1,7 @@
 #include "window/source/server.h"
 
 #include "partition/host/disk_watch.h"
+#include "partition/host/hosted_table.h"
 #include "partition/table/small_dimension.h"
 #include "window/definition/bindings.h"
 #include "window/definition/end_set.h"
@@ -160,7 +161,17 @@ Task<PullPanes::Reply> PaneServer::answer(PullPanes request) {
   const PullTerms terms = request.terms;
   return partition::unless_disk_hangs(
       context_.runtime, context_.partitions, terms.table,
-      answer_with(std::move(request), std::bind_front(&ReadQueue::answer, &reads_), "answered"));
+      answer_with(std::move(request), std::bind_front(&PaneServer::find_here, this), "answered"));
+}
+
+// A reader waits for its dimensions before it queues, where it would take other readers' place or their step.
+Task<PullPanes::Reply> PaneServer::find_here(PullPanes request, std::vector<KnownSet> sets) {
+  if (request.terms.pacing.reader != 0) {
+    if (const auto lacked = co_await source_.await_dimensions(request.terms.table, sets))
+      co_return {.lacked_dimension = lacked,
+                 .lacked_for = context_.partitions.find(request.terms.table)->age_of_dimension(*lacked)};
+  }
+  co_return co_await reads_.answer(std::move(request), std::move(sets));
 }
 
 Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
@@ -183,9 +194,12 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
 }
 
 Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) {
+  const Instant began = context_.runtime.now();
   partition::Views views =
       co_await context_.partitions.read(request.table, request.partitions, request.level);
   SurveyRecords::Reply reply{std::move(views.redirected)};
+  if (views.served.empty())
+    reply.lacked_dimension = context_.partitions.find(request.table)->lacked_dimension(request.level, began);
   if (request.pinned_read != 0) source_.pinned().pin(request, views.served);
   if (!request.level.dimensions.empty()) reply.joined = joined_by(request, views.served, context_.rpc.self());
   for (const partition::Snapshot& view : views.served) {
@@ -209,7 +223,8 @@ Task<GatherSurveys::Reply> PaneServer::answer(GatherSurveys request) const {
                              .seal = found.seal,
                              .restated = found.restated,
                              .changes = found.changes,
-                             .joined = found.joined};
+                             .joined = found.joined,
+                             .lacked_dimension = found.lacked_dimension};
   for (const partition::PartitionId id : found.missing) reply.redirects.push_back({id, {}});
   co_return reply;
 }

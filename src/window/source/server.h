@@ -24,6 +24,7 @@ class PaneServer {
   Task<SurveyRecords::Reply> answer(SurveyRecords request);
   Task<GatherSurveys::Reply> answer(GatherSurveys request) const;
   // Has `find` answer the request without the sets that cannot run on this node.
+  Task<PullPanes::Reply> find_here(PullPanes request, std::vector<KnownSet> sets);
   Task<PullPanes::Reply> answer_with(PullPanes request, Find find, std::string_view step);
   // The request's sets, or else the ids of those that it must spell out.
   Task<std::expected<std::vector<Result<KnownSet>>, std::vector<PaneSetId>>> recall(const PullPanes& request);

@@ -27,6 +27,7 @@ Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>>
   found.restated = std::max(found.restated, reply->restated);
   std::ranges::copy(reply->changes, std::back_inserter(found.changes));
   partition::coalesce(found.changes, kChangesMax);
+  if (reply->lacked_dimension || reply->redirects.empty()) found.lacked_dimension = reply->lacked_dimension;
   if (reply->joined) (found.joined ? *found.joined : found.joined.emplace()).add(std::move(*reply->joined));
   co_return std::move(reply->redirects);
 }
@@ -37,6 +38,12 @@ Task<std::shared_ptr<const Survey>> survey_as_encoded(const Context& context, st
 }
 
 }  // namespace
+
+Error unreachable(const partition::Router& router, partition::TableId table,
+                  std::span<const PartitionId> missing, std::optional<partition::TableId> lacked_dimension) {
+  if (!lacked_dimension) return partition::unreachable(*router.table(table), missing);
+  return partition::unreachable(*router.table(*lacked_dimension), std::array<PartitionId, 1>{0});
+}
 
 Task<Survey> survey_leaders(partition::Router& router, SurveyRecords request, Duration patience) {
   Survey found;

@@ -16,12 +16,10 @@ struct Survey {
   std::optional<partition::TableId> lacked_dimension;  // As in Pulled.
 };
 
-// Says whose fault it is that a Survey or a Pulled has missing partitions.
-Error unreachable(const partition::Router& router, partition::TableId table, const auto& found) {
-  if (!found.lacked_dimension) return partition::unreachable(*router.table(table), found.missing);
-  return partition::unreachable(*router.table(*found.lacked_dimension),
-                                std::array<partition::PartitionId, 1>{});
-}
+// Names the dimension, if that is why a Survey or a Pulled has missing partitions.
+Error unreachable(const partition::Router& router, partition::TableId table,
+                  std::span<const partition::PartitionId> missing,
+                  std::optional<partition::TableId> lacked_dimension);
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);
 // Has all that was acknowledged before, also in the dimensions that the view joins.

@@ -26,7 +26,8 @@ constexpr Duration kChangesFirstFor = 2s;
 // New finals wait for the search for an old one, and then for the way back from it.
 constexpr Duration kSearchPatience = 5s;
 
-std::vector<std::string> waiting_for(const partition::ClockFollower& clock, const Channel* channel) {
+std::vector<std::string> waiting_for(const catalog::State& state, const partition::ClockFollower& clock,
+                                     const Channel* channel) {
   std::vector<std::string> causes;
   std::set<partition::PartitionId> partitions;
   if (clock.in_touch()) {
@@ -38,6 +39,10 @@ std::vector<std::string> waiting_for(const partition::ClockFollower& clock, cons
   if (channel != nullptr) partitions.insert(channel->missing().begin(), channel->missing().end());
   for (const partition::PartitionId id : partitions) causes.push_back(partition::name_of_group(id));
   if (channel != nullptr && channel->result_log().is_suspended()) causes.emplace_back("processors");
+  if (const auto lacked = channel != nullptr ? channel->result_log().lacked_dimension() : std::nullopt) {
+    if (const partition::TablePtr dimension = catalog::find(state.tables, *lacked))
+      causes.push_back("dimension " + dimension->name);
+  }
   return causes;
 }
 
@@ -400,7 +405,7 @@ void ViewSubscription::report_progress() {
   try {
     const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());
     progress.watermark = clock->reading().marks.watermark;
-    progress.waiting_for = waiting_for(*clock, channel_.get());
+    progress.waiting_for = waiting_for(*context_.catalog.state(), *clock, channel_.get());
   } catch (const Error& error) {
     if (!error.is(sqlstate::kUnavailable)) throw;
   }

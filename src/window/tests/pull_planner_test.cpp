@@ -656,6 +656,19 @@ TEST_F(Decisions, OnlyTheSetsThatJoinADimensionAreCutOffWithIt) {
   EXPECT_FALSE(merger.is_cut_off(*joining));
 }
 
+TEST_F(Decisions, ASetThatIsCatchingUpFindsOutThatItsSealLacksADimension) {
+  const auto joining = std::make_shared<PaneSet>(PaneSetDef{.table = 1, .windows = {{20s, 10s}}});
+  joining->joined = {7};
+  merger.add(joining);
+  merger.restore(joining->id, {{.range = {kStart - 1h, kStart - 5min}}}, moment());
+  EXPECT_EQ(step().size(), 1);
+  now += 3s;
+  const PullPlanner::Round probe = step().at(Lane::kRevisions);
+  merger.absorb(probe, Pulled{.sets = std::vector<PanesFound>(1), .missing = {0}, .lacked_dimension = 7},
+                moment());
+  EXPECT_EQ(merger.lacked_dimension(*joining), 7);
+}
+
 TEST_F(Decisions, ALoadOfHistoryThatGoesOnDoesNotHoldUpFinalsForGood) {
   add({1min, 10s}, kStart);
   clock.marks.watermark = kStart + 10s;
