@@ -101,7 +101,10 @@ Task<> Mirror::follow() {
     const Duration pause =
         std::clamp<Duration>(runtime_.now() - last_entry_, kBusyPollInterval,
                              fetched_.empty() ? kIdlePollInterval : kUnfinishedPollInterval);
-    if (!poll_wanted_) co_await woken_.wait_for(jittered(runtime_, pause));
+    // A node's busy trees ask at one moment, so that each of their leaders wakes once for all.
+    const Duration until_all_ask = kBusyPollInterval - runtime_.now().time_since_epoch() % kBusyPollInterval;
+    if (!poll_wanted_)
+      co_await woken_.wait_for(pause == kBusyPollInterval ? until_all_ask : jittered(runtime_, pause));
   }
 }
 
