@@ -1,6 +1,6 @@
 # Paying for changes
 
-**The rule:** a change costs what it touches, or is paid for before it is acknowledged.
+**The rule:** a change costs what it touches, or is paid for before it is acknowledged. The rejected options below were judged by reasoning, and not built.
 
 ## A late batch
 
@@ -24,3 +24,38 @@ Three nodes of one core and 1 GiB, 450 views, 3.4M late readings, on a host that
 | Cores in use over those 45 s | 2.14 | 0.81 |
 
 The cost is that such a batch is acknowledged only as fast as the views take it in.
+
+## Lost extremes
+
+A maximum that is deleted from every pane of a window can be found again only by reading that window. The question is who waits for that, and how often it is read.
+
+| option | why not, or why |
+|---|---|
+| Mark the stretches stale, and drop the search | One lost cell would have a pane of a million groups read again, and its subscribers sent whole windows |
+| Keep runners-up in every table | It costs every plain load, and a faulty meter with differing values holds all three |
+| Search only for values above a guess | Small groups make the guess so low that most records pass, and a miss costs a second scan |
+| Apply a `DELETE` a minute of event time at a step | Finals would show half of a statement by design, and an erasure cannot be divided so |
+| **The sets that lost cells leave their round** | Chosen. Short and long searches are apart, so a set with a short window does not wait for an hour's scan |
+
+A busy table's history is dropped instead of searched, if that would take over a minute of records while a final is due. Subscribers that want those windows then compute them again, in the background. That trades work for a prompt final.
+
+On three nodes of one core under 300 views, after a `DELETE` of 885 rows from 36M (one run each, on a busy host):
+
+| | before | after |
+|---|--:|--:|
+| Latest final of a plain count | 9.8 s | 0.3 s |
+| Stored records scanned in 40 s | 37M | 78M |
+| Cores in use over those 40 s | 0.74 | 0.88 |
+
+## A backdated row of a small dimension
+
+| option | why not, or why |
+|---|---|
+| Give such sets more edges | An hourly set would keep 12 or 60 panes instead of one, all the time, and a monthly one thousands |
+| Log the touched records, as for a colocated dimension | A price touches a quarter of all records. One entry holds 64k, which is seven seconds of one partition at full size |
+| Leaders read both versions inside the seal's answer | All sets with the same joins would wait for it |
+| **A second pull from the same snapshots, as for lost cells** | Chosen. It reads the changed time twice, so it is used only for a third of a pane or less |
+
+Late rows and corrections in the same round made this hard. A record that came with the delta must not also be taken out under the former version, or a maximum would count as made up by a record that it never had. So both readings leave out the keys of the delta's rows, and the delta's removed rows join the former version.
+
+In the test, a price that is 100 s old scans 8,000 records of a pane that has 71,600. That is twice the least, since each of two shards asked by itself.

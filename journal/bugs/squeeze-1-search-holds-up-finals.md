@@ -1,7 +1,11 @@
-# squeeze-1: deleting a faulty meter's readings stops a table's first finals
+# squeeze-1: deleting a faulty meter's readings stopped a table's first finals
 
-**Open.** A model tester found it on commit 6ac57f47. Under 300 views, a `DELETE` of 885 rows stopped all finals for 13 to 18 s. With the shared searches of [squeeze-2](squeeze-2-a-search-for-each-stretch.md) it still shows: 24 s, on a busy host.
+A model tester found it on commit 6ac57f47. Under 300 views, a `DELETE` of 885 rows stopped all finals for 13 to 18 s. On 872ca93f, a plain count was 9.8 s late.
 
-**Cause.** The search for lost extremes runs inside the round that also seals, and all sets of the lane wait for it.
+**Cause.** The search for lost extremes ran inside the round that also seals, and all sets of the lane waited for it. On the leaders it ran as a final, and so put the slices behind it too.
 
-**The fix to try.** Search beside the seals, so that a first final waits only for its own set.
+**Fix.** The sets that have lost cells leave their round. Their search gives way to other sets' finals and slices, and a long one waits a moment for the other shards. [Paying for changes](../paying-for-changes.md) has the design and the figures.
+
+**What is left.** A set whose open windows have lost an extreme in every pane still waits for one scan of that time.
+
+**Tests.** `FirstFinals.OfASetThatHasLostNoExtremeWaitForNoSearch`, and `FaultyMeter.*` in `src/window/tests/change_costs_test.cpp`.

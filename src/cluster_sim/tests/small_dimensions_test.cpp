@@ -28,6 +28,86 @@ TEST_F(SmallDimensions, ValuesThatChangePlacesAreAChange) {
   EXPECT_EQ(final_costs(), Numbers{300});
 }
 
+// The view has one pane for the whole day, of which an hour is sealed.
+class BackdatedPrice : public Script {
+ protected:
+  static constexpr int kMeters = 20;
+  static constexpr int kSealed = 3600;
+  static constexpr std::string_view kColumns =
+      "count(*) AS n, sum(kwh * price) AS cost, max(kwh * price) AS top";
+
+  BackdatedPrice() {
+    sql("CREATE TABLE r (meter int, ts timestamptz, tariff int, kwh int, PRIMARY KEY (meter, ts)) "
+        "WITH (event_time = 'ts', partitions = 4, allowed_lateness = '1 day')");
+    sql("CREATE TABLE prices (tariff int, since timestamptz, band int, price int, PRIMARY KEY (tariff, "
+        "since)) "
+        "WITH (valid_from = 'since')");
+    sql("INSERT INTO prices SELECT g, '2000-01-01Z', g, 10 FROM generate_series(0, 2) g");
+    sql("CREATE MATERIALIZED VIEW costs AS SELECT window_end, band, {} FROM TUMBLE(r, ts, '1 day') "
+        "JOIN AS_OF(prices, ts) p USING (tariff) GROUP BY 1, 2",
+        kColumns);
+    sql("INSERT INTO r SELECT m, {} + s * INTERVAL '1 second', m % 4, CASE s WHEN 20 THEN 1000 ELSE s % 7 "
+        "END "
+        "FROM generate_series(1, {}) m, generate_series(20, {}) s",
+        at(0), kMeters, kSealed - 1);
+    sql("CALL seal('r', {})", at(kSealed));
+    world.run_for(30s);
+    expect_right();
+  }
+
+  int64_t metric(std::string_view name) {
+    int64_t total = 0;
+    for (size_t node = 0; node < nodes.size(); ++node) total += nodes.machine(node).runtime().metrics()[name];
+    return total;
+  }
+  int64_t scanned() {
+    return metric("window_records_scanned_total") + metric("window_changes_scanned_total");
+  }
+
+  void expect_right() {
+    for (const std::string_view value : {"band", "n", "cost", "top"}) {
+      EXPECT_EQ(sql("SELECT {}::bigint FROM costs ORDER BY band", value),
+                sql("SELECT {}::bigint FROM (SELECT band, {} FROM r JOIN AS_OF(prices, ts) p USING (tariff) "
+                    "GROUP BY 1) t ORDER BY band",
+                    value, kColumns))
+          << value;
+    }
+  }
+};
+
+TEST_F(BackdatedPrice, ReadsOnlyTheTimeThatItChanges) {
+  const int64_t before = scanned();
+  sql("INSERT INTO prices VALUES (1, {}, 1, 7), (3, {}, 3, 5)", at(kSealed - 100), at(kSealed - 50));
+  world.run_for(30s);
+  expect_right();
+  EXPECT_GT(metric("window_panes_rejoined_total"), 0);
+  EXPECT_EQ(metric("window_stale_rereads_total"), 0);
+  // Under each of two versions, and at worst for each of two shards.
+  EXPECT_LE(scanned() - before, 4 * 100 * kMeters);
+}
+
+TEST_F(BackdatedPrice, CountsOnceEachRecordThatChangesBesideIt) {
+  for (int round = 1; round <= 12; ++round) {
+    const auto change_records = [&](int meter) {
+      sql("INSERT INTO r VALUES ({}, {}, {}, 5000 + {})", 100 * round + meter, at(kSealed - 3), round % 4,
+          round);
+      sql("UPDATE r SET kwh = kwh + 1, tariff = (tariff + 1) % 4 WHERE meter = {} AND ts >= {}", meter,
+          at(kSealed - 300));
+      sql("DELETE FROM r WHERE meter IN ({}, {}) AND ts = {}", round, 100 * round - 99, at(kSealed - 3));
+    };
+    change_records(1);
+    for (const int tariff : {round % 4, 0}) {
+      sql("INSERT INTO prices VALUES ({}, {}, {}, {}) ON CONFLICT DO NOTHING", tariff,
+          at(kSealed - 200 + 10 * round), round % 5, 20 - round);
+      world.run_for(300ms * (round % 3));
+    }
+    change_records(2);
+    expect_right();
+  }
+  EXPECT_GT(metric("window_panes_rejoined_total"), 6);
+  EXPECT_EQ(metric("window_stale_rereads_total"), 0);
+}
+
 TEST_F(SmallDimensions, NoRevisionCountsACorrectedRecordTwice) {
   subscribe("costs", window::Emit::kAll);
   world.conditions = {.latency_max = 30ms, .job_delay_max = 50ms};

@@ -35,7 +35,8 @@ bool DimensionVersions::follow(const DimensionCopies& copies, std::span<const Ta
     }
     const DimensionCopies::Copy& copy = *copies.latest(dimension);
     for (const TimeRange times : changed_times(dimension, copy, logged)) {
-      differing_.insert(dimension);
+      const bool was_taken = !taken_.empty() && taken_.back().states.contains(dimension);
+      differing_.try_emplace(dimension, was_taken ? taken_.back().states.at(dimension) : nullptr);
       differences_.push_back({sides.at(dimension).times_joining(times)});
     }
     std::erase_if(versions, is_restored_from(copy));
@@ -71,10 +72,18 @@ std::vector<TimeRange> DimensionVersions::changed_times(TableId dimension, const
   return {{.begin = from}};
 }
 
-void DimensionVersions::mark_differences(LoggedChanges& logged, Timestamp cutoff, Timestamp expired_before) {
+void DimensionVersions::mark_differences(LoggedChanges& logged, Timestamp cutoff, Timestamp expired_before,
+                                         Instant now) {
   if (differences_.empty()) return;
   constexpr size_t kRangesMax = PartitionState::kChangeLimits.changes_per_entry;
-  if (logged.changes.empty() && differing_.size() == 1) logged.dimension = *differing_.begin();
+  if (logged.changes.empty() && differing_.size() == 1) {
+    const auto& [dimension, before] = *differing_.begin();
+    if (before && logged.dimension == 0) {
+      former_.push_back({{logged.count, dimension, before}, before->memory_bytes(), now});
+      former_bytes_ += former_.back().bytes;
+    }
+    logged.dimension = dimension;
+  }
   differing_.clear();
   coalesce(differences_, kRangesMax);
   for (const Change& difference : std::exchange(differences_, {})) {
@@ -90,7 +99,7 @@ void DimensionVersions::mark_differences(LoggedChanges& logged, Timestamp cutoff
 }
 
 void DimensionVersions::mark_open_differences(LoggedChanges& logged, TimeRange open) const {
-  if (differing_.size() == 1 && logged.empty()) logged.dimension = *differing_.begin();
+  if (differing_.size() == 1 && logged.empty()) logged.dimension = differing_.begin()->first;
   for (const Change& difference : differences_) {
     if (difference.times.overlaps(open)) logged.marked.push_back(lsm::intersection(difference.times, open));
   }
@@ -99,6 +108,7 @@ void DimensionVersions::mark_open_differences(LoggedChanges& logged, TimeRange o
 void DimensionVersions::add_to(Snapshot& snapshot) const {
   const auto next = std::ranges::upper_bound(taken_, snapshot.position, {}, &Taken::from);
   if (next == taken_.begin()) return;
+  for (const Former& former : former_) snapshot.change_log.add(former.version);
   for (const auto& [dimension, state] : std::prev(next)->states) {
     snapshot.dimensions = snapshot.dimensions.with(dimension, state);
     snapshot.change_log.join(dimension, state);
@@ -108,6 +118,14 @@ void DimensionVersions::add_to(Snapshot& snapshot) const {
 
 void DimensionVersions::forget_before(consensus::LogIndex committed) {
   while (taken_.size() > 1 && taken_[1].from <= committed) taken_.pop_front();
+}
+
+void DimensionVersions::trim_former(const ChangeLogPool& pool, Instant now) {
+  constexpr size_t kFormerMax = 128;  // Each snapshot lists them.
+  for (; !former_.empty() && (former_.size() > kFormerMax || former_bytes_ > pool.bytes_max ||
+                              now - former_.front().replaced_at > pool.tuning.kept_for);
+       former_.pop_front())
+    former_bytes_ -= former_.front().bytes;
 }
 
 }  // namespace millrace::partition

@@ -264,6 +264,7 @@ bool Leader::has_uncommitted_changes() const {
 }
 
 std::optional<consensus::LogIndex> Leader::follow_small_dimensions(std::span<const TableId> awaited) {
+  small_dimensions_.trim_former(context_.change_logs->sealed, context_.runtime.now());
   const consensus::LogIndex next = group_.next_index();
   if (!small_dimensions_.follow(context_.dimension_copies, context_.views->small_dimensions,
                                 context_.colocated.joined, awaited, context_.views->ids_drawn,
@@ -295,8 +296,8 @@ Bytes Leader::note_changes(const LateRows& late) {
     logged.changes.push_back({.times = *doubted, .seal = doubted->end, .removes = true});
     coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
   }
-  small_dimensions_.mark_differences(logged, header_.cutoff,
-                                     limits_at(context_.clock->time()).expired_before);
+  small_dimensions_.mark_differences(logged, header_.cutoff, limits_at(context_.clock->time()).expired_before,
+                                     context_.runtime.now());
   return encoded(logged);
 }
 
@@ -564,6 +565,7 @@ void Leader::commit(consensus::LogIndex index) {
   commit_awaited_since_ = context_.runtime.now();
   store_.commit(index, proposal.entry, context_.runtime.now());
   small_dimensions_.forget_before(index);
+  small_dimensions_.trim_former(context_.change_logs->sealed, context_.runtime.now());
   for (PendingOutcomes& pending_outcomes : proposal.pending_outcome_sets) pending_outcomes.keep();
   if (proposal.committed) proposal.committed->set();
   colocated_->note_committed();

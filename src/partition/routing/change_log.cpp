@@ -62,8 +62,13 @@ std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wa
     if (!changes.rows.empty() && changes.extent.overlaps(wanted)) found.logged.push_back(joined(changes));
     if (std::ranges::any_of(changes.removed_times, [&](TimeRange times) { return times.overlaps(wanted); }))
       found.removing.push_back(joined(changes));
+    const auto former = std::ranges::lower_bound(former_, changes.count, {}, &FormerVersion::count);
+    const bool has_former = former != former_.end() && former->count == changes.count;
+    if (has_former) found.former.try_emplace(former->dimension, former->state);
     for (const TimeRange times : changes.marked) {
-      if (times.overlaps(wanted)) found.marked.push_back(times);
+      if (!times.overlaps(wanted)) continue;
+      found.marked.push_back(times);
+      if (!has_former) found.marked_otherwise.push_back(times);
     }
   }
   if (can_join) return found;

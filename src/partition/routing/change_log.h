@@ -47,11 +47,20 @@ struct LoggedChanges {
   Dimensions removed_dimensions;
 };
 
+// What a small dimension was before an entry that has no other change.
+struct FormerVersion {
+  uint64_t count;  // The entry's.
+  TableId dimension;
+  DimensionPtr state;
+};
+
 struct ChangedRows {
   std::vector<LoggedChanges> logged;  // Oldest first. Each has rows, perhaps also outside the wanted time.
   // Likewise, those with removed rows. Whoever cannot subtract them takes their removed_times as marked.
   std::vector<LoggedChanges> removing;
-  std::vector<TimeRange> marked;  // Panes of these times must be read again from the records.
+  std::vector<TimeRange> marked;            // Panes of these times must be read again from the records.
+  std::vector<TimeRange> marked_otherwise;  // Those of them that are not for an entry with a FormerVersion.
+  std::map<TableId, DimensionPtr> former;   // What those dimensions were before the first such entry.
 };
 
 // Tests lower these, so that mergers must often do without the rows.
@@ -109,6 +118,8 @@ class ChangeLog {
     // Has all rows join this state of a small dimension. Wherever an earlier one differed, the time is
     // marked.
     void join(TableId dimension, DimensionPtr state) { joined_.emplace_back(dimension, std::move(state)); }
+    // In the order of their entries.
+    void add(FormerVersion version) { former_.push_back(std::move(version)); }
 
    private:
     friend class ChangeLog;
@@ -117,6 +128,7 @@ class ChangeLog {
     uint64_t through_ = 0;
     uint64_t whole_after_ = 0;
     std::vector<std::pair<TableId, DimensionPtr>> joined_;
+    std::vector<FormerVersion> former_;
   };
 
   explicit ChangeLog(std::shared_ptr<ChangeLogPool> pool) : pool_(std::move(pool)) {}

@@ -60,12 +60,6 @@ TimeRanges first_of(const PaneSet& set, const TimeRanges& stale, const Stretches
   return some;
 }
 
-Duration length_of(const TimeRanges& times) {
-  Duration length{};
-  for (const TimeRange range : times.list) length += range.end - range.begin;
-  return length;
-}
-
 // As long as all the time that a seal round reads.
 TimeRange time_read(const Pull::Set& asked) {
   return {asked.range.begin, asked.range.end + length_of(asked.held.stale)};
@@ -398,7 +392,8 @@ Pull PullPlanner::pull_for(Priority priority, const Moment& moment) const {
            .shard = shard_,
            .level = {.restated = marks.restatements_done()},
            .priority = priority,
-           .last_loss = last_loss(marks.restatements_done(), marks)}};
+           .last_loss = last_loss(marks.restatements_done(), marks),
+           .takes_rejoined = true}};
 }
 
 void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment,
@@ -562,11 +557,26 @@ std::optional<partition::TableId> PullPlanner::lacked_dimension(const PaneSet& s
   return lacked == lacked_dimensions_.end() ? std::nullopt : std::optional(lacked->second);
 }
 
+PullPlanner::Round PullPlanner::split(Round& round, std::span<const size_t> places) {
+  Round part = round;
+  part.pull.sets.clear();
+  part.split_sets.clear();
+  for (const size_t place : places) {
+    round.split_sets.insert(place);
+    Progress& progress = sets_.at(part.pull.sets.emplace_back(round.pull.sets[place]).set->id);
+    if (progress.updating.round == round.id && !progress.sealing_through)
+      progress.sealing_through = progress.sealed_through;
+  }
+  part.is_split_off = round.kind != Round::Kind::kSeal || !round.keeps_lane();
+  if (!part.is_split_off) ++lane_of(part).rounds;
+  return part;
+}
+
 std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled, const Moment& moment) {
   const bool is_refresh = round.kind == Round::Kind::kRefresh;
   const bool has_failed = !pulled || !pulled->is_consistent || (!is_refresh && !pulled->missing.empty());
   if (has_failed) lane_of(round).resting_until = moment.now + kRetryDelay;
-  if (pulled && is_refresh) note_missing(*round.pull.sets[0].set, *pulled);
+  if (pulled && is_refresh && !round.is_split_off) note_missing(*round.pull.sets[0].set, *pulled);
   if (!has_failed && round.kind == Round::Kind::kSlice) {
     std::optional<size_t>& bytes = lane_of(round).slice_bytes;
     bytes = std::max(bytes_of(pulled->sets), bytes.value_or(0) / 4 * 3);
@@ -576,7 +586,7 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
   for (size_t i = 0; i < round.pull.sets.size(); ++i) {
     const Pull::Set& asked = round.pull.sets[i];
     const auto known = sets_.find(asked.set->id);
-    if (known == sets_.end()) continue;
+    if (known == sets_.end() || round.split_sets.contains(i)) continue;
     Progress& progress = known->second;
     const bool is_update = progress.updating.round == round.id;
     if (!has_failed) note_held_back(progress, round, *pulled, moment);
@@ -689,6 +699,7 @@ Edit PullPlanner::absorb_update(Progress& progress, const Round& round, const Pu
 
 void PullPlanner::absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked,
                                  ChangesFound found, const Pulled& pulled, Edit& edit) const {
+  invariant(found.rejoined.empty(), "rejoined time is read or marked first");
   ChangesHeld& changes = progress.changes;
   const Timestamp seam = asked.held.range.end;
   progress.sealable = found.seal == kEndOfTime ? asked.range.end : sealable(*progress.set, found.seal);
@@ -738,6 +749,7 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
 
 void PullPlanner::end(const Round& round, const Moment& moment, std::span<const Edit> unapplied) {
   for (const Edit& edit : unapplied) ++sets_.at(edit.set).merging[round.kind];
+  if (round.is_split_off) return;
   LaneState& lane = lane_of(round);
   invariant(lane.rounds > 0, "a round ends once");
   --lane.rounds;

@@ -150,15 +150,17 @@ class PullPlanner {
 
     // Whether its lane stays taken until its edits have been applied. The sets of a long reading must ask
     // together for its next step, or each would have that scanned by itself.
-    bool keeps_lane() const { return kind == Kind::kRefresh || lane > Lane::kRereads; }
+    bool keeps_lane() const { return !is_split_off && (kind == Kind::kRefresh || lane > Lane::kRereads); }
 
     RoundId id;
     Kind kind;
     Lane lane;
     Instant started;
     Pull pull;
-    uint32_t last_erasure = 0;  // Its answer lacks what that took.
-    bool is_local = false;      // It only allows revisions, so no leader need be asked.
+    uint32_t last_erasure = 0;    // Its answer lacks what that took.
+    bool is_local = false;        // It only allows revisions, so no leader need be asked.
+    std::set<size_t> split_sets;  // The places of those that split() has taken.
+    bool is_split_off = false;    // From another, and so it has no lane.
   };
 
   struct Effects {
@@ -211,6 +213,9 @@ class PullPlanner {
   Effects step(const Moment& moment);
   // Whether its answer must wait for that of an earlier slice.
   bool is_early(const Round& round) const;
+  // Moves the sets at those places to a round of their own, which is absorbed and ended later. No other takes
+  // over their updates meanwhile.
+  Round split(Round& round, std::span<const size_t> places);
   // There is no edit for a set whose answer has been overtaken.
   std::vector<Edit> absorb(const Round& round, Result<Pulled> pulled, const Moment& moment);
   // Frees the round's lane. The set of each edit that is yet to be applied then waits for note_merged().

@@ -8,7 +8,6 @@
 #include "window/definition/marks.h"
 #include "window/definition/milestone.h"
 #include "window/definition/variants.h"
-#include "window/merging/removals.h"
 #include "window/panes/sweep.h"
 #include "window/source/survey.h"
 
@@ -383,7 +382,74 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
     if (found.is_too_much && !found.is_slow && !found.is_suspended && set != sets_.end())
       ask_for_all_shards(*set->second);
   }
-  if (pulled && pulled->missing.empty() && pulled->is_consistent) co_await settle_removals(round, pulled);
+  co_await settle(std::move(round), std::move(pulled), pulled_at);
+}
+
+// The sets that have an errand leave the round, so that no other waits for it.
+Task<> ShardLeader::settle(PullPlanner::Round round, Result<Pulled> pulled, Instant pulled_at) {
+  std::map<Errand, std::vector<size_t>> errands;
+  if (pulled && pulled->missing.empty() && pulled->is_consistent) {
+    try {
+      co_await plan_changes(round, *pulled);
+    } catch (const std::exception& thrown) {
+      pulled = std::unexpected(as_error(context_.runtime, thrown));
+    }
+    for (size_t i = 0; pulled && i < pulled->sets.size(); ++i) {
+      const PaneSetId id = round.pull.sets[i].set->id;
+      const std::optional<Errand> errand = errand_for(pulled->sets[i]);
+      if (errand && sets_.contains(id) && merger_.is_updated_by(id, round.id)) errands[*errand].push_back(i);
+    }
+  }
+  if (errands.empty()) co_return co_await absorb(round, std::move(pulled), pulled_at);
+  std::vector<Task<>> parts;
+  std::vector<PanesFound> all = std::exchange(pulled->sets, {});
+  for (const auto& [errand, places] : errands) {
+    Pulled part = *pulled;
+    for (const size_t place : places) part.sets.push_back(std::move(all[place]));
+    parts.push_back(run_errand(errand, merger_.split(round, places), std::move(part), pulled_at));
+  }
+  pulled->sets = std::move(all);
+  parts.push_back(absorb(round, std::move(pulled), pulled_at));
+  co_await when_all(context_.runtime, std::move(parts));
+}
+
+Task<> ShardLeader::plan_changes(const PullPlanner::Round& round, Pulled& pulled) {
+  const Pull& asked = round.pull;
+  const auto plan = [&](SharedSet set, size_t i) -> Task<> {
+    const Turns::Turn turn = co_await set->edits.take();
+    pulled.sets[i] =
+        co_await offload(context_.runtime, asked.terms.priority,
+                         timed(set->cost, SetCost::Work::kMerging,
+                               [panes = set->panes, one = asked.sets[i], is_busy = merger_.is_busy(),
+                                found = std::move(pulled.sets[i])]() mutable {
+                                 plan_removals(*panes, one, is_busy, found);
+                                 return std::move(found);
+                               }));
+  };
+  std::vector<Task<>> plans;
+  for (size_t i = 0; i < asked.sets.size(); ++i) {
+    const auto set = sets_.find(asked.sets[i].set->id);
+    if (set == sets_.end() || !merger_.is_updated_by(set->first, round.id)) continue;
+    plan_rejoins(asked.sets[i], pulled.sets[i]);
+    const ChangesFound& changes = pulled.sets[i].changes;
+    if (!changes.removed.empty() && changes.rejoined.empty()) plans.push_back(plan(set->second, i));
+  }
+  if (!plans.empty()) co_await when_all(context_.runtime, std::move(plans));
+}
+
+Task<> ShardLeader::run_errand(Errand errand, PullPlanner::Round round, Result<Pulled> pulled,
+                               Instant pulled_at) {
+  try {
+    co_await errands_.run(errand, round.pull, *pulled);
+  } catch (const std::exception& thrown) {
+    pulled = std::unexpected(as_error(context_.runtime, thrown));
+  }
+  // A rejoin takes records out, and so may lose cells.
+  co_await (errand.kind == Errand::Kind::kRejoin ? settle(round, std::move(pulled), pulled_at)
+                                                 : absorb(round, std::move(pulled), pulled_at));
+}
+
+Task<> ShardLeader::absorb(const PullPlanner::Round& round, Result<Pulled> pulled, Instant pulled_at) {
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
   if (round.kind == PullPlanner::Round::Kind::kRefresh && !round.is_local) note_lacked_dimensions();
@@ -433,35 +499,6 @@ Task<> ShardLeader::merge(const PullPlanner::Round& round, std::vector<Edit> edi
   co_await when_all(context_.runtime, std::move(tasks));
   if (round.keeps_lane()) merger_.end(round, moment());
   let_go();
-}
-
-Task<> ShardLeader::settle_removals(const PullPlanner::Round& round, Result<Pulled>& pulled) {
-  const Pull& asked = round.pull;
-  const auto plan = [&](SharedSet set, size_t i) -> Task<> {
-    const Turns::Turn turn = co_await set->edits.take();
-    pulled->sets[i] = co_await offload(
-        context_.runtime, asked.terms.priority,
-        timed(set->cost, SetCost::Work::kMerging,
-              [panes = set->panes, one = asked.sets[i], found = std::move(pulled->sets[i])]() mutable {
-                plan_removals(*panes, one, found);
-                return std::move(found);
-              }));
-  };
-  std::vector<Task<>> plans;
-  for (size_t i = 0; i < asked.sets.size(); ++i) {
-    const auto set = sets_.find(asked.sets[i].set->id);
-    if (set != sets_.end() && merger_.is_updated_by(set->first, round.id) &&
-        !pulled->sets[i].changes.removed.empty())
-      plans.push_back(plan(set->second, i));
-  }
-  if (plans.empty()) co_return;
-  try {
-    co_await when_all(context_.runtime, std::move(plans));
-    co_await read_lost_cells(context_, asked, *pulled);
-  } catch (const std::exception& thrown) {
-    const Error error = as_error(context_.runtime, thrown);
-    pulled = std::unexpected(error);
-  }
 }
 
 Task<> ShardLeader::apply(SharedSet set, Edit edit) {

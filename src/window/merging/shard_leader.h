@@ -7,6 +7,7 @@
 #include "window/merging/kept_cuts.h"
 #include "window/merging/kept_pages.h"
 #include "window/merging/read_blocks.h"
+#include "window/merging/removals.h"
 #include "window/merging/restater.h"
 #include "window/merging/shard_reads.h"
 #include "window/merging/suspensions.h"
@@ -125,7 +126,10 @@ class ShardLeader {
   Task<Result<Pulled>> pull_for(const PullPlanner::Round& round);
   static size_t bytes_to_join(const Panes& held, std::span<const PackedPane> added);
   void refuse_excess(const PullPlanner::Round& round, Pulled& pulled) const;
-  Task<> settle_removals(const PullPlanner::Round& round, Result<Pulled>& pulled);
+  Task<> settle(PullPlanner::Round round, Result<Pulled> pulled, Instant pulled_at);
+  Task<> plan_changes(const PullPlanner::Round& round, Pulled& pulled);
+  Task<> run_errand(Errand errand, PullPlanner::Round round, Result<Pulled> pulled, Instant pulled_at);
+  Task<> absorb(const PullPlanner::Round& round, Result<Pulled> pulled, Instant pulled_at);
   Task<> apply(SharedSet set, Edit edit);
   bool reserve_sums(Set& set);
   Task<> publish_finals(Set& set);
@@ -169,6 +173,7 @@ class ShardLeader {
   std::set<ViewId> without_set_;
   KeptPages pages_;
   ReadBlocks read_blocks_{context_};
+  Errands errands_{context_};
   Suspensions suspensions_;
   std::set<PaneSetId> paused_sets_;  // As the result logs say.
   bool are_finals_late_ = false;

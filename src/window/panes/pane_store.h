@@ -1,6 +1,7 @@
 // The merged panes of one pane set.
 #pragma once
 
+#include "base/retired.h"
 #include "window/panes/packed_pane.h"
 
 namespace millrace::window {
@@ -12,8 +13,8 @@ struct Removal {
   Batch dropped;                       // The keys of the cells from which it cannot be subtracted.
   Batch lost;                          // Those of them that may have other records,
   std::vector<PackedPane> read_again;  // and their new cells, among others.
-  uint64_t records_before = 0;         // Of the stretch.
-  PackedPane mended;                   // The new cells of those whose runners-up stood in.
+  Retired<uint64_t, 9> records_before;
+  PackedPane mended;  // The new cells of those whose runners-up stood in.
 };
 
 // A store's contents at one moment. Immutable, and safe on any thread.

@@ -147,7 +147,6 @@ std::optional<Removal> plan_removal(const PaneStore& store, const Panes& stored,
   joined.compact({}, {.in_any_order = true});
   const SharedPanes one = joined.snapshot();
   Removal removal{stretch, one->packed(one->list).front()};
-  removal.records_before = stored.records_within(panes.stored);
   const Batch& keys = one->keys;
   if (keys.rows == 0) return removal;
 

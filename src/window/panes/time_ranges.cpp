@@ -33,4 +33,10 @@ void TimeRanges::remove(const TimeRanges& others) {
   for (const TimeRange range : others.list) remove(range);
 }
 
+Duration length_of(const TimeRanges& times) {
+  Duration length{};
+  for (const TimeRange range : times.list) length += range.end - range.begin;
+  return length;
+}
+
 }  // namespace millrace::window

@@ -22,4 +22,6 @@ struct TimeRanges {
   std::vector<TimeRange> list;  // In order. None is empty, or touches another.
 };
 
+Duration length_of(const TimeRanges& times);
+
 }  // namespace millrace::window

@@ -80,6 +80,69 @@ class ChangeCursor final : public lsm::Cursor {
   size_t next_ = 0;
 };
 
+class UnchangedCursor final : public lsm::Cursor {
+ public:
+  UnchangedCursor(std::shared_ptr<const LoggedRows> rows, TimeRange time, uint32_t event_time,
+                  Widener& widener)
+      : rows_(std::move(rows)), time_(time), event_time_(event_time), widener_(widener) {
+    std::ranges::set_union(widener.columns(), std::set(rows_->key.begin(), rows_->key.end()),
+                           std::back_inserter(columns_));
+    for (const LoggedRows::Stored& stored : rows_->stored) extent_ = lsm::hull(extent_, stored.time);
+  }
+
+  TimeRange extent() const override { return extent_; }
+
+  std::optional<Batch> next() override {
+    if (next_entry_ < rows_->entries.size()) return note_keys(rows_->entries[next_entry_++]), Batch();
+    if (cursors_.empty()) {
+      if (next_stored_ == rows_->stored.size()) return {};
+      stored_ = &rows_->stored[next_stored_++];
+      if (stored_->time.overlaps(time_))
+        cursors_ = stored_->records.scan({intersection(stored_->time, time_), columns_});
+      return Batch();
+    }
+    std::optional<Batch> batch = cursors_.back()->next();
+    if (!batch) cursors_.pop_back();
+    if (!batch || batch->rows == 0) return Batch();
+    Batch used = lsm::project(*batch, places_of(widener_.columns()));
+    if (changed_) {
+      Rows keys;
+      changed_->find(lsm::project(*batch, places_of(rows_->key)), keys);
+      used = used.take(rows_where(keys.size(), [&](size_t row) { return keys[row] == kNoKey; }));
+    }
+    return used.rows == 0 ? Batch() : widener_.widen(std::move(used), stored_->dimensions);
+  }
+
+ private:
+  void note_keys(const partition::LoggedChanges& entry) {
+    if (!entry.extent.overlaps(time_)) return;
+    const Batch all = entry.decode_rows(rows_->types);
+    const Batch keys = lsm::project(all, rows_->key).take(rows_within(time_, all.columns[event_time_]));
+    if (keys.rows == 0) return;
+    Rows unused;
+    (changed_ ? *changed_ : changed_.emplace(types_of(keys))).assign(keys, unused);
+  }
+
+  Rows places_of(std::span<const uint32_t> columns) const {
+    Rows places;
+    for (const uint32_t column : columns)
+      places.push_back(std::ranges::lower_bound(columns_, column) - columns_.begin());
+    return places;
+  }
+
+  std::shared_ptr<const LoggedRows> rows_;
+  TimeRange time_;
+  uint32_t event_time_;
+  Widener& widener_;
+  std::vector<uint32_t> columns_;  // Those that it reads.
+  TimeRange extent_ = lsm::kNoTime;
+  size_t next_entry_ = 0;
+  std::optional<expr::GroupTable> changed_;
+  size_t next_stored_ = 0;
+  const LoggedRows::Stored* stored_ = nullptr;
+  std::vector<std::unique_ptr<lsm::Cursor>> cursors_;  // Of that.
+};
+
 // The keys whose hashes leave this remainder.
 struct Share {
   Rows among(const Batch& rows, TimeRange time) const {
@@ -198,6 +261,8 @@ void cancel_out(LoggedRows& added, LoggedRows& removed, const partition::TableDe
 
 std::unique_ptr<lsm::Cursor> scan(std::shared_ptr<const LoggedRows> rows, TimeRange time, uint32_t event_time,
                                   Widener& widener) {
+  if (!rows->stored.empty())
+    return std::make_unique<UnchangedCursor>(std::move(rows), time, event_time, widener);
   return std::make_unique<ChangeCursor>(std::move(rows), time, event_time, widener);
 }
 

@@ -8,10 +8,21 @@
 namespace millrace::window {
 
 struct LoggedRows {
+  // One partition's records of some time, as they join those states.
+  struct Stored {
+    lsm::Snapshot records;
+    TimeRange time;
+    partition::Dimensions dimensions;
+  };
+
   // An entry's rows count only within its `extent`, so narrowing that leaves some out.
   std::vector<partition::LoggedChanges> entries;
   std::vector<Type> types;                  // Of the table's columns.
   std::set<partition::TableId> dimensions;  // Those that its readers join. Others' changes are left out.
+  // If there are any, it stands for these records instead, but for those that have the `key` of an entry's
+  // row.
+  std::vector<Stored> stored;
+  std::vector<uint32_t> key;
 };
 
 // An entry whose `rows` are those that this one removed.

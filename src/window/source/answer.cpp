@@ -1,5 +1,6 @@
 #include "window/source/answer.h"
 
+#include "base/finalized.h"
 #include "window/source/backlog_gate.h"
 #include "window/source/deltas.h"
 
@@ -17,11 +18,6 @@ constexpr Duration kFineSealSpan = 1min;
 // The change logs must still reach back to a slice's cut when the merger next asks for deltas.
 constexpr Duration kSliceAgeMax = partition::ChangeLogTuning().kept_for - 25s;
 
-// A merger's sealed panes may have been joined up to the windows' edges.
-TimeRange widened_to_edges(const PaneSet& set, TimeRange time) {
-  return {set.between_edges(time.begin).begin, set.between_edges(time.end - 1us).end};
-}
-
 // Also at each multiple of kLivePaneMax, and wherever `standing` changes.
 Cuts open_cuts(const PaneSet& set, TimeRange range, const Standing& standing = {}) {
   std::vector<Timestamp> ends;
@@ -33,14 +29,6 @@ Cuts open_cuts(const PaneSet& set, TimeRange range, const Standing& standing = {
       pane = intersection(pane, time < end ? TimeRange{.end = end} : TimeRange{end});
     return pane;
   };
-}
-
-// Of a pull's deltas and tails, and of all its scans if it is for a backlog.
-Urgency urgency_of(const PullTerms& terms) {
-  if (terms.is_overdue) return terms.priority == Priority::kPane ? Urgency::kOverdue : Urgency::kLongOverdue;
-  return terms.priority == Priority::kScan       ? Urgency::kHistory
-         : terms.priority == Priority::kRevision ? Urgency::kRevisions
-                                                 : Urgency::kFinals;
 }
 
 bool is_base(const Part& part) { return !part.changes && part.pass.work == SetCost::Work::kScanning; }
@@ -233,8 +221,11 @@ class Answer {
     const auto changes = changes_since(set, Standing::of_sealed(wanted.held.positions, views_));
     TimeRanges patched{{wanted.held.range}};
     patched.remove(wanted.held.stale);
+    const bool tells_rejoined = terms_.takes_rejoined && is_finalized();
     for (const TimeRange range : patched.list) {
-      for (const TimeRange marked : changes->marked.within(range).list)
+      if (tells_rejoined) set.found.changes.rejoined.add(changes->rejoined.within(range));
+      for (const TimeRange marked :
+           (tells_rejoined ? changes->marked_otherwise : changes->marked).within(range).list)
         set.found.changes.marked.add(widened_to_edges(set.def, marked));
       plan_delta(
           set, changes, range, [&](TimeRange time) { return cuts_for(set.def, time); },
@@ -477,6 +468,13 @@ class Answer {
 };
 
 }  // namespace
+
+Urgency urgency_of(const PullTerms& terms) {
+  if (terms.is_overdue) return terms.priority == Priority::kPane ? Urgency::kOverdue : Urgency::kLongOverdue;
+  return terms.priority == Priority::kScan       ? Urgency::kHistory
+         : terms.priority == Priority::kRevision ? Urgency::kRevisions
+                                                 : Urgency::kFinals;
+}
 
 std::vector<std::vector<Snapshot>> as_scanned(RecentScans& scans, const PullPanes& request,
                                               std::vector<Snapshot> views) {

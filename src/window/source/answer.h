@@ -25,4 +25,7 @@ Task<Answered> answer_merger(const Context& context, RecentScans& scans, OtherSh
                              const PullPanes& request, std::span<const KnownSet> sets,
                              const RecentSnapshots::Taken& taken);
 
+// Of a pull's deltas and tails, and of all its scans if it is for a backlog or follows another's answer.
+ScanQueue::Urgency urgency_of(const PullTerms& terms);
+
 }  // namespace millrace::window

@@ -24,6 +24,24 @@ TimeRanges times_of(const LoggedRows& rows) {
   return united(std::move(extents));
 }
 
+// Gives each of them the former states of small dimensions. Equal ones stay equal.
+class AsFormerly {
+ public:
+  explicit AsFormerly(const ChangedRows& changed) : former_(changed.former) {}
+
+  partition::Dimensions operator()(const partition::Dimensions& dimensions) {
+    const auto [known, is_new] = known_.try_emplace(dimensions, dimensions);
+    if (is_new) {
+      for (const auto& [id, state] : former_) known->second = known->second.with(id, state);
+    }
+    return known->second;
+  }
+
+ private:
+  std::map<partition::TableId, partition::DimensionPtr> former_;
+  std::map<partition::Dimensions, partition::Dimensions> known_;
+};
+
 }  // namespace
 
 Timestamp Standing::first_difference(const Standing& other, Timestamp from) const {
@@ -63,7 +81,22 @@ ChangesSince::ChangesSince(const partition::TableDef& table, const Standing& sta
     : reach(reach) {
   LoggedRows came{.types = types_of(table.schema), .dimensions = joined};
   LoggedRows went = came;
+  LoggedRows before = came;
+  LoggedRows after = came;
   std::vector<TimeRange> marks;
+  // Leaves in `changed` only the other marks.
+  const auto take_rejoins = [&](const Snapshot& view, ChangedRows& changed) {
+    AsFormerly as_formerly(changed);
+    for (LoggedChanges& entry : changed.removing)
+      entry.removed_dimensions = as_formerly(entry.removed_dimensions);
+    TimeRanges times = united(std::exchange(changed.marked, changed.marked_otherwise));
+    times.remove(united(changed.marked));
+    for (const TimeRange time : times.list) {
+      before.stored.push_back({view.records, time, as_formerly(view.dimensions)});
+      after.stored.push_back({view.records, time, view.dimensions});
+    }
+    rejoined.add(times);
+  };
   const auto add = [&](ChangedRows changed, TimeRange time, uint64_t first_count) {
     const auto keep = [&](LoggedChanges entry, LoggedRows& rows) {
       entry.count += first_count;
@@ -90,6 +123,7 @@ ChangesSince::ChangesSince(const partition::TableDef& table, const Standing& sta
         open ? add(std::move(*open), time, 0) : marked.add(time);
       }
       if (std::optional<ChangedRows> late = view.change_log.after(from.changes.count, time, &joined)) {
+        if (standing.is_sealed && reach == 0us && !late->former.empty()) take_rejoins(view, *late);
         add(std::move(*late), time, kFirstSealedChange);
         continue;
       }
@@ -98,6 +132,14 @@ ChangesSince::ChangesSince(const partition::TableDef& table, const Standing& sta
     }
   }
   marked.add(united(std::move(marks)));
+  marked_otherwise = reach > 0us ? reached_from(marked, reach) : marked;
+  marked.add(rejoined);
+  if (!rejoined.empty()) {
+    before.entries = after.entries = came.entries;
+    before.key = after.key = table.key;
+    before_rejoin = std::make_shared<LoggedRows>(std::move(before));
+    after_rejoin = std::make_shared<LoggedRows>(std::move(after));
+  }
   added_times = times_of(came);
   removed_times = times_of(went);
   added = std::make_shared<LoggedRows>(std::move(came));
@@ -107,7 +149,7 @@ ChangesSince::ChangesSince(const partition::TableDef& table, const Standing& sta
   series = std::make_shared<SeriesChanges>(added, removed);
   added_times.add(removed_times);
   removed_times = added_times = reached_from(added_times, reach);
-  marked = reached_from(marked, reach);
+  marked = marked_otherwise;
 }
 
 TimeRanges reached_from(const TimeRanges& times, Duration reach) {

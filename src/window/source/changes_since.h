@@ -44,6 +44,13 @@ struct ChangesSince {
   TimeRanges added_times;
   TimeRanges removed_times;
   TimeRanges marked;  // Where they are not all that has changed.
+  // Only for sealed panes without a reach, `marked` is divided. In the first part just a small dimension has
+  // changed. The rows above then join it as it was when they went, or is now that they have come.
+  TimeRanges rejoined;
+  TimeRanges marked_otherwise;
+  // The other records of that part, as they joined it and as they do now. Null if there are none.
+  std::shared_ptr<const LoggedRows> before_rejoin;
+  std::shared_ptr<const LoggedRows> after_rejoin;
   Duration reach{};
   std::shared_ptr<const SeriesChanges> series;  // Null without one.
 };

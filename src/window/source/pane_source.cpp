@@ -169,9 +169,11 @@ Task<> PaneSource::answer_reader(const PullPanes& request, std::span<const Known
                                  std::vector<Snapshot> views, PullPanes::Reply& reply) {
   const PullTerms& terms = request.terms;
   // A merger's finals wait for the cells that it has lost.
-  const bool is_urgent = terms.priority != Priority::kScan && (terms.as_of || terms.at);
-  ScanQueue::Order order{terms.table, is_urgent ? ScanQueue::Urgency::kFinals : ScanQueue::Urgency::kHistory,
+  ScanQueue::Order order{terms.table,
+                         terms.as_of || terms.at ? urgency_of(terms) : ScanQueue::Urgency::kHistory,
                          terms.is_apart, views};
+  const partition::TablePtr table = context_.router.table(terms.table);
+  const auto origin = std::make_shared<const Origin>(views);
   SeriesByRequest series;
   for (size_t i = 0; i < sets.size(); ++i) {
     const PanesWanted& wanted = request.sets[i];
@@ -182,8 +184,16 @@ Task<> PaneSource::answer_reader(const PullPanes& request, std::span<const Known
     pass.is_by_value = wanted.part && wanted.part->is_by_value;
     PanesFound& found = reply.sets.emplace_back();
     if (!wanted.changes) continue;
-    found.changes = read_from_change_logs(pass, *sets[i].set, *wanted.changes,
-                                          *context_.router.table(terms.table), views, series);
+    if (!wanted.changes->is_of_rejoined) {
+      found.changes = read_from_change_logs(pass, *sets[i].set, *wanted.changes, *table, views, series);
+      continue;
+    }
+    const auto changes = scans_.changes_since(*table, Standing::of_sealed(wanted.held.positions, views),
+                                              origin, views, *sets[i].set);
+    found.changes.marked = changes->marked_otherwise.within(wanted.range);
+    found.open.partitions = views.size();
+    pass.logged = wanted.changes->removed ? changes->before_rejoin : changes->after_rejoin;
+    if (!pass.logged) pass.logged = std::make_shared<LoggedRows>(LoggedRows{.types = changes->added->types});
   }
   co_await queue_.read(order);
 

@@ -127,6 +127,7 @@ struct ChangesFound {
     seal = std::min(seal, other.seal);
     moved.add(other.moved);
     stamp.add(other.stamp);
+    rejoined.add(other.rejoined);
   }
 
   std::vector<PackedPane> deltas;   // The records that the held panes have gained.
@@ -140,6 +141,10 @@ struct ChangesFound {
   Since<7> since_7;
   TimeRanges moved;  // The times of the moves up to there that the pull's restatement lacks. See AsOf.
   DimensionStamp stamp;
+  Since<9> since_9;
+  // Held time whose records now join other rows of a small dimension. The deltas lack that. A merger either
+  // marks it, or asks for it with ChangesWanted::is_of_rejoined.
+  TimeRanges rejoined;
 };
 
 // The changes of the restatements after `after` and through `through`, as far as the change logs have them.
@@ -147,6 +152,10 @@ struct ChangesWanted {
   uint32_t after = 0;
   uint32_t through = UINT32_MAX;
   bool removed = false;  // The rows that they took away, and not those that they added.
+  Since<9> since_9;
+  // Rather the records of ChangesFound::rejoined that are in no delta since HeldPanes::positions, as they
+  // join now or, with `removed`, as they did. OpenFound::partitions tells how many have understood this.
+  bool is_of_rejoined = false;
 };
 
 // Panes that a merger has of time between its seal and the read mark.
@@ -302,6 +311,7 @@ struct PullTerms {
   // kRevision.
   bool is_overdue = false;
   std::optional<CutLimit> limit;  // With kSeal, for the live sets of a table with several shards.
+  bool takes_rejoined = false;    // Otherwise ChangesFound::rejoined is among the marked time.
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.
@@ -405,6 +415,11 @@ struct GatherSurveys {
 
 // How long a gatherer tries before it says what it has, and is asked again for the rest.
 inline constexpr Duration kGatherPatience = 1500ms;
+
+// A merger's sealed panes may have been joined up to the windows' edges.
+inline TimeRange widened_to_edges(const PaneSet& set, TimeRange time) {
+  return {set.between_edges(time.begin).begin, set.between_edges(time.end - 1us).end};
+}
 
 inline void widen(std::optional<TimeRange>& extent, std::optional<TimeRange> part) {
   if (part && !is_empty(*part)) extent = hull(extent.value_or(*part), *part);

@@ -17,6 +17,8 @@ constexpr size_t kHistoryScansApartMax = 8;
 constexpr size_t kHistoryWaitingMax = 256;
 // Mergers start their rounds together, so this brings the pulls for different sets into one scan.
 constexpr Duration kGatherFor = 2ms;
+// They ask for a long one each after work of their own, and it would be dear to miss.
+constexpr Duration kLongGatherFor = 150ms;
 // A base is at leisure only while it is this far ahead of the seal, and for so long: the next comes after 5
 // s.
 constexpr Duration kSpareTimeMin = 10s;
@@ -116,7 +118,8 @@ Task<> ScanQueue::run(Batch& batch) {
   const Order& order = batch.order;
   const auto is_this = [&](const std::weak_ptr<Batch>& open) { return open.lock().get() == &batch; };
   const auto is_open = [&] { return std::ranges::any_of(open_, is_this); };
-  if (is_open()) co_await sleep(context_.runtime, kGatherFor);
+  if (is_open())
+    co_await sleep(context_.runtime, order.urgency == Urgency::kLongOverdue ? kLongGatherFor : kGatherFor);
   const bool is_overdue = order.urgency == Urgency::kOverdue || order.urgency == Urgency::kLongOverdue;
   Turns::Turn turn;
   if (order.urgency == Urgency::kHistory) {

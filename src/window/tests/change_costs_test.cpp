@@ -160,5 +160,67 @@ TEST_F(LateBatch, OutlastsAMerger) {
   EXPECT_LT(taken, 20s);
 }
 
+// A meter has had the greatest load of its groups in every pane. Each set has a shard of its own.
+class FaultyMeter : public ChangeCosts {
+ protected:
+  // Returns how many stored records are scanned beyond the usual, in parts of all.
+  double delete_its_readings(Duration window) {
+    form(16, 1, {.allowed_lateness = std::nullopt});
+    for (const char* key : {"district", "tariff", "meter"}) {
+      create({.window = {window, 10s}, .keys = {key}, .restate_within = 0s});
+      create({.window = {window, 10s},
+              .keys = {key, key[0] == 'd' ? "tariff" : "district"},
+              .restate_within = 0s});
+    }
+    load_history();
+    std::vector<Record> peaks;
+    for (Timestamp time = sim::World::kStart - 5min + 1ms; time < watermark() - 10s; time += 5s)
+      peaks.push_back({1, time, 1, "day", 1'000'000});
+    write(peaks, {});
+    records.resize(records.size() - peaks.size());
+    feed_live(20s);
+
+    const auto before = std::pair(scanned(), meters);
+    world->run(feed::edit(*router, table, {batch_of(peaks)}, router->runtime().now() + 50s));
+    const Timestamp deleted_at = watermark();
+    feed_live(30s);
+    const int64_t more = scanned() - before.first - (meters - before.second);
+    expect_finals_after(deleted_at);
+    EXPECT_GT(metric("window_cells_read_again_total"), 0);
+    EXPECT_EQ(metric("window_stale_rereads_total"), 0);
+    return static_cast<double>(more) / static_cast<double>(before.second);
+  }
+};
+
+TEST_F(FaultyMeter, CostsOneScanForAllSetsAndShards) { EXPECT_LT(delete_its_readings(10min), 1.1); }
+
+TEST_F(FaultyMeter, CostsShortWindowsNoSearchOfTheirHistory) { EXPECT_LT(delete_its_readings(1min), 0.25); }
+
+// After an outage it sends three times as fast as time passes, behind the slices that have been read.
+TEST_F(ChangeCosts, AFeedThatCatchesUpHasEachRecordScannedAtMostThreeTimes) {
+  form(3, 1, {.lateness = 30s}, kSmallNodeBytes);
+  create({.window = {1min, 10s}, .keys = {"district"}});
+  load_history();
+  Timestamp sent_through = fed_through;
+  int64_t sent = 0;
+  const auto send_through = [&](Timestamp end) {
+    std::vector<Record> some;
+    for (; sent_through < end; sent_through += 250us)
+      some.emplace_back(random_record(world->random(), sent_through)).meter = 2000 + sent++ % 3;
+    feed::Request request = client->begin(table, "south");
+    EXPECT_THAT(world->run(request.write(batch_of(some), 50s)), testing::Each(feed::Outcome::kSaved));
+    world->run(request.finish({feed::Progress::Kind::kStated, sent_through - 30s}));
+    records.insert(records.end(), some.begin(), some.end());
+  };
+  const auto all_scanned = [this] { return scanned() + metric("window_changes_scanned_total"); };
+  const auto before = std::pair(all_scanned(), records.size());
+  send_through(sent_through + 1s);
+  feed_live(50s);
+  for (; sent_through < fed_through; feed_live(2s)) send_through(sent_through + 6s);
+  feed_live(15s);
+  EXPECT_LT(all_scanned() - before.first, 3 * (records.size() - before.second));
+  expect_finals(views[0]);
+}
+
 }  // namespace
 }  // namespace millrace::window

@@ -1,4 +1,5 @@
 // A first final waits only for its own set, and that work goes before all history.
+#include "feed/edit.h"
 #include "window/merging/protocol.h"
 #include "window/merging/suspensions.h"
 #include "window/sharing/sharing.h"
@@ -95,6 +96,33 @@ TEST_F(FirstFinals, OfASetThatReadsAgainGoBeforeHistoryAndNewViews) {
   write(late, {});
   EXPECT_LE(latest_final_over(20s, view), 2s);
   EXPECT_GT(metric("window_stale_rereads_total"), rereads);
+}
+
+TEST_F(FirstFinals, OfASetThatHasLostNoExtremeWaitForNoSearch) {
+  form(3, 1, {.allowed_lateness = std::nullopt});
+  const ModelView::Term is_ordinary{compare("district", "<", "1000"),
+                                    [](const Record& record, TimeRange) { return record.district < 1000; }};
+  const TestView& spared = create({.window = {1s, 1s}, .terms = {is_ordinary}});
+  const TestView& searching = create({.window = {5min, 1s}, .keys = {"tariff"}});
+  follow_finals();
+  feed_for(30s);
+  const std::array peak{Record{1, watermark() - 5s, 1000, "day", 1'000'000}};
+  write(peak, {});
+  records.pop_back();
+  feed_for(5s);
+  crowd_workers(Priority::kPane);
+  const Timestamp deleted_at = watermark();
+  world->run(feed::edit(*router, table, {batch_of(peak)}, router->runtime().now() + 50s));
+  EXPECT_LE(latest_final_over(20s, spared), 2s);
+  EXPECT_LE(told[searching.def->id].final_through, deleted_at);
+  crowds.cancel();
+  feed_for(5s);
+  EXPECT_EQ(metric("window_cells_read_again_total"), 1);
+  EXPECT_EQ(metric("window_stale_rereads_total"), 0);
+  std::erase_if(told[searching.def->id].windows,
+                [&](const auto& window) { return window.first <= deleted_at; });
+  expect_finals(searching, deleted_at);
+  expect_finals(spared);
 }
 
 TEST_F(FirstFinals, OfAResumedSetGoBeforeHistoryAndNewViews) {
