@@ -17,7 +17,10 @@ Task<> Backups::run() {
   const backup::Place place{{}, store_};
   // The second builds on the first, and removes it.
   for (int backups = 0; backups < 2; ++backups) {
-    co_await sleep(runtime, stage_.random.between(1s, stage_.scenario.duration / (restores_beside_ ? 3 : 2)));
+    const Duration pause = stage_.random.between(1s, stage_.scenario.duration / (restores_beside_ ? 3 : 2));
+    // After the healing, a pause would use up the time that the cluster has for the backup.
+    for (const Instant end = runtime.now() + pause; runtime.now() < end && !stage_.healed;)
+      co_await sleep(runtime, std::min<Duration>(end - runtime.now(), 1s));
     co_await insist("backups", [&] -> Task<> {
       began_ = stage_.model.now();
       const backup::Taken taken = co_await backup::save(session(), place);

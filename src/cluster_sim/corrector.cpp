@@ -33,6 +33,12 @@ void Corrector::tick() {
   errands_.start(at, std::bind_front(sends ? &Corrector::send_versions : &Corrector::edit, this));
 }
 
+double Corrector::draw_chance() {
+  if (stage_.scenario.steady) return ledger_.table().is_dimension ? 0.01 : 0.6;
+  // Rare changes leave windows alone for long enough to show one that was missed.
+  return stage_.random.chance(0.5) ? 0.03 : 0.25;
+}
+
 std::optional<Key> Corrector::draw_key() {
   sim::Random& random = stage_.random;
   if (!favourites_.empty() && random.chance(0.6)) return random.pick(favourites_);

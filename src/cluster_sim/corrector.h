@@ -15,6 +15,7 @@ class Corrector {
   bool finished() const { return errands_.are_done(); }
 
  private:
+  double draw_chance();
   std::optional<Key> draw_key();
   int32_t draw_value() { return static_cast<int32_t>(stage_.random.below(ledger_.table().values)); }
   int32_t ids() const { return ledger_.table().is_by_meter() ? stage_.scenario.meters : Scenario::kFeeders; }
@@ -25,9 +26,8 @@ class Corrector {
 
   Stage& stage_;
   Ledger& ledger_;
-  // For each tick. Rare changes leave windows alone for long enough to show one that was missed.
-  const double chance_ = stage_.random.chance(0.5) ? 0.03 : 0.25;
-  std::vector<Key> favourites_;  // So that changes of one key meet.
+  const double chance_ = draw_chance();  // For each tick.
+  std::vector<Key> favourites_;          // So that changes of one key meet.
   Errands errands_{stage_};
 };
 

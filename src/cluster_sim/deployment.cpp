@@ -11,6 +11,15 @@ namespace {
 // About three seconds of the busiest scenario, in which each write takes a page.
 constexpr uint64_t kLogHeadroomBytes = 1 << 20;
 
+// Each record stands for a thousand, so that needless scans make a node late.
+sim::Costs costs_of(const Handicap& handicap) {
+  const Duration record = 200us * handicap.slowness;
+  return {.cores = 2,
+          .counted = {{"window_records_scanned_total", record},
+                      {"window_changes_scanned_total", record},
+                      {Scenario::kStolenMicros, 1us}}};
+}
+
 }  // namespace
 
 Deployment::Deployment(sim::World& world, const Scenario& scenario)
@@ -20,9 +29,19 @@ Deployment::Deployment(sim::World& world, const Scenario& scenario)
 
 void Deployment::add_node() {
   addresses_.push_back(fmt::format("n{}:1", size()));
-  world_.add_node(addresses_.back(), {.memory_bytes = scenario_.memory_bytes});
+  sim::MachineOptions options{.memory_bytes = scenario_.memory_bytes};
+  if (scenario_.steady) options.costs = costs_of(scenario_.handicaps.at(size()));
+  world_.add_node(addresses_.back(), options);
   nodes_.emplace_back();
   start(size() - 1);
+}
+
+void Deployment::set_handicaps(std::span<const Handicap> handicaps) {
+  for (size_t index = 0; index < size(); ++index) {
+    const Handicap handicap = index < handicaps.size() ? handicaps[index] : Handicap();
+    machine(index).distance = handicap.distance;
+    machine(index).slowness = handicap.slowness;
+  }
 }
 
 void Deployment::start(size_t index) {

@@ -26,6 +26,8 @@ class Deployment {
 
   // Starts a further node, empty.
   void add_node();
+  // By node. Any further nodes have none.
+  void set_handicaps(std::span<const Handicap> handicaps);
   void start(size_t index);
   void pause(size_t index);
   void resume(size_t index);

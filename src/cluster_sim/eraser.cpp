@@ -15,7 +15,7 @@ void Eraser::tick() {
   if (!stage_.scenario.erases) return;
   if (pending_ != nullptr || (!stage_.healed && stage_.random.chance(chance_)))
     calls_.start_alone(std::bind_front(&Eraser::erase, this));
-  if (!stage_.healed && stage_.random.chance(chance_))
+  if (!stage_.healed && !stage_.scenario.steady && stage_.random.chance(chance_))
     others_.start_alone(
         std::bind_front(stage_.random.chance(0.3) ? &Eraser::vacuum : &Eraser::read_aside, this));
 }

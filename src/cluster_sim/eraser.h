@@ -23,7 +23,9 @@ class Eraser {
   Task<> read_aside(size_t at);
 
   Stage& stage_;
-  const double chance_ = stage_.random.chance(0.5) ? 0.005 : 0.03;  // For each tick.
+  const double chance_ = stage_.scenario.steady      ? 0.04
+                         : stage_.random.chance(0.5) ? 0.005
+                                                     : 0.03;  // For each tick.
   Erasure* pending_ = nullptr;
   Errands calls_{stage_};
   Errands others_{stage_};

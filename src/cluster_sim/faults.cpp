@@ -165,9 +165,6 @@ void Faults::tick() {
 }
 
 void Faults::heal() {
-  spdlog::warn("healing");
-  stage_.healed = true;
-  stage_.healed_at = stage_.world.elapsed();
   ambushes_.clear();
   plot_.cancel();
   errands_.cancel();

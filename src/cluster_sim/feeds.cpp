@@ -152,7 +152,7 @@ Duration Feeds::check_delay(const sim::Machine& sender, Duration sent_at, Durati
   const std::optional<size_t> via = stage_.nodes.index_of(sender.address());
   const bool sender_is_sound =
       !via || stage_.sound_since[*via].value_or(Duration::max()) < sent_at - kWriteDelayMax;
-  const bool is_timed = stage_.scenario.mild && sender_is_sound;
+  const bool is_timed = stage_.scenario.mild && !stage_.scenario.steady && sender_is_sound;
   const Duration waited = is_timed ? waited_before + stage_.world.elapsed() - sent_at : Duration::zero();
   require(waited <= kWriteDelayMax, "a write took {} ms", waited / 1ms);
   return waited;
@@ -196,7 +196,7 @@ void Feeds::make_readings(Feed& feed) {
     }
     make_reading(feed, time, straggles);
   }
-  if (!stage_.scenario.allowed_lateness && random.chance(0.15)) {
+  if (!stage_.scenario.allowed_lateness && !stage_.scenario.steady && random.chance(0.15)) {
     // Now and then they are so many that partitions only mark their times.
     const bool is_bulk = random.chance(0.02);
     stage_.counters[is_bulk ? "bulk_loads_of_history" : "old_records_sent"] += 1;

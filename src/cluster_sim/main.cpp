@@ -1,4 +1,4 @@
-// millrace_simulate FIRST_SEED [COUNT]
+// millrace_simulate FIRST_SEED [COUNT [STEP]]
 //
 // Prints a line before each seed, so that a crash names it, then its processor seconds and its failure, and
 // at last the counters. tests/simulation/simulate.py runs many of these side by side. Set MILLRACE_LOG=debug
@@ -26,14 +26,16 @@ std::optional<uint64_t> parse_number(std::string_view text) {
 int main(int argc, char** argv) {
   const auto first = parse_number(argc > 1 ? argv[1] : "");
   const auto count = parse_number(argc > 2 ? argv[2] : "1");
-  if (!first || !count || argc > 3) {
-    fmt::print(stderr, "usage: millrace_simulate FIRST_SEED [COUNT]\n");
+  const auto step = parse_number(argc > 3 ? argv[3] : "1");
+  if (!first || !count || !step || argc > 4) {
+    fmt::print(stderr, "usage: millrace_simulate FIRST_SEED [COUNT [STEP]]\n");
     return 2;
   }
 
   std::map<std::string, int64_t> seeds_reaching;
   bool failed = false;
-  for (uint64_t seed = *first; seed < *first + *count; ++seed) {
+  for (uint64_t done = 0; done < *count; ++done) {
+    const uint64_t seed = *first + done * *step;
     fmt::print("seed {}\n", seed);
     std::fflush(stdout);
     const std::clock_t began = std::clock();

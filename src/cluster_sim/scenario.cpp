@@ -8,6 +8,7 @@ namespace {
 using Join = ViewSpec::Join;
 using Aggregates = ViewSpec::Aggregates;
 
+constexpr size_t kViewsShown = 16;
 constexpr std::array kJoins = {Join::kNone, Join::kInner, Join::kLeft};
 constexpr std::array kAggregates = {Aggregates::kSums, Aggregates::kTop, Aggregates::kTop, Aggregates::kMany};
 
@@ -115,6 +116,59 @@ void draw_scale(sim::Random& random, Scenario& scenario) {
   }
 }
 
+// One node is far from all others, and the rest differ a little.
+std::vector<Handicap> draw_handicaps(sim::Random& random, size_t nodes, Duration distance_max,
+                                     uint64_t slowness_max) {
+  std::vector<Handicap> handicaps(nodes);
+  for (Handicap& handicap : handicaps) {
+    handicap = {.distance = random.between(0s, distance_max / 50),
+                .slowness = static_cast<int64_t>(1 + random.below(random.chance(0.3) ? slowness_max : 2))};
+  }
+  handicaps[random.below(nodes)].distance = random.between(distance_max / 3, distance_max);
+  return handicaps;
+}
+
+// All have panes, and none is saved or replaced.
+std::vector<ViewSpec> draw_steady_views(sim::Random& random, const Scenario& scenario, size_t count) {
+  std::vector<ViewSpec> views;
+  while (views.size() < count) {
+    ViewSpec& view = views.emplace_back(draw_view(random, views.size(), scenario.has_dimensions));
+    view.slide = random.chance(0.5) ? 5s : 10s;
+    view.size = view.slide * (1 + random.below(3));
+    if (!scenario.has_extremes) view.aggregates = Aggregates::kSums;
+    // So that many views share a pane set.
+    view.load_min -= view.load_min % (Scenario::kLoadMax / 4);
+  }
+  return views;
+}
+
+Scenario draw_steady(sim::Random& random) {
+  const bool is_crowded = random.chance(0.03);
+  Scenario scenario;
+  scenario.mild = scenario.steady = scenario.corrects = true;
+  scenario.has_spells = random.chance(0.6);
+  scenario.has_analysts = random.chance(0.4);
+  scenario.has_extremes = random.chance(0.4);
+  scenario.nodes = 4 + random.below(5);
+  scenario.partitions = scenario.nodes;
+  scenario.meters = Scenario::kMetersMax - static_cast<int32_t>(random.below(8));
+  scenario.feeds = 1 + random.below(2);
+  scenario.progress_lag = 1s * random.below(12);
+  scenario.has_versions = random.chance(0.7);
+  scenario.erases = random.chance(0.6);
+  scenario.has_dimensions = random.chance(0.3);
+  scenario.duration = random.between(35s, is_crowded ? 45s : 70s);
+  scenario.has_branches = random.chance(0.6);
+  scenario.first_shards = scenario.shards_max = random.chance(0.7) ? 8 : 2 << random.below(2);
+  if (random.chance(0.6)) scenario.view_tuning.few_shards = 8;
+  if (random.chance(0.7)) scenario.view_tuning.part_groups_max = 1 + random.below(8);
+  if (random.chance(0.7)) scenario.view_tuning.busy_slice_records = 1;
+  scenario.handicaps = draw_handicaps(random, scenario.nodes, random.chance(0.3) ? 15ms : 150ms, 8);
+  scenario.first_views = is_crowded ? 100 + random.below(200) : 4 + random.below(12);
+  scenario.views = draw_steady_views(random, scenario, scenario.first_views);
+  return scenario;
+}
+
 }  // namespace
 
 std::optional<Duration> draw_lateness(sim::Random& random) {
@@ -177,6 +231,12 @@ Scenario::Scenario(sim::Random& random)
   if (random.chance(0.5)) view_tuning.rows_per_seek = random.below(3);
   draw_scale(random, *this);
   has_lake = random.chance(0.4);
+  // Tiny pages take a round trip each, and the finals of stacked views, which mild runs time, hundreds.
+  if (!mild && !has_pages() && random.chance(0.4)) handicaps = draw_handicaps(random, nodes, 100ms, 4);
+}
+
+Scenario Scenario::of_seed(uint64_t seed, sim::Random& random) {
+  return seed % kSteadyEvery == kSteadyEvery - 1 ? draw_steady(random) : Scenario(random);
 }
 
 std::vector<std::string> Scenario::table_statements() const {
@@ -208,6 +268,10 @@ std::vector<std::string> Scenario::table_statements() const {
   return statements;
 }
 
+Duration Scenario::longest_round_trip() const {
+  return handicaps.empty() ? 0s : 2 * std::ranges::max(handicaps, {}, &Handicap::distance).distance;
+}
+
 Timestamp Scenario::kept_from(Duration elapsed) const {
   constexpr Duration kClockError = 2s;
   return retention ? sim::World::kStart + elapsed - *retention + kClockError : kBeginningOfTime;
@@ -216,8 +280,11 @@ Timestamp Scenario::kept_from(Duration elapsed) const {
 std::string Scenario::describe() const {
   std::string text = fmt::format(
       "{} faults{} for {} s, {} nodes, {} feeds at speed {}, {} MiB, replacing after {} s{}{}{}{}{}\n{}",
-      mild ? "mild" : "wild", moves ? " and moves" : "", duration / 1s, nodes, feeds, speed,
-      memory_bytes >> 20, replace_after / 1s, corrects ? ", corrections" : "", erases ? ", erasures" : "",
+      steady ? "no"
+      : mild ? "mild"
+             : "wild",
+      moves ? " and moves" : "", duration / 1s, nodes, feeds, speed, memory_bytes >> 20, replace_after / 1s,
+      corrects ? ", corrections" : "", erases ? ", erasures" : "",
       changes_retention ? ", changing retention" : "", changes_lateness ? ", changing lateness" : "",
       has_lake ? ", a lake" : "", fmt::join(table_statements(), "\n"));
   text += fmt::format(
@@ -236,7 +303,12 @@ std::string Scenario::describe() const {
       view_tuning.copy_bytes_max);
   text += fmt::format("\n-- a part may take {} bytes, and its history {}", view_tuning.merged_bytes_max,
                       view_tuning.history_bytes_max);
-  for (const ViewSpec& view : views)
+  for (size_t index = 0; const Handicap& handicap : handicaps) {
+    text += fmt::format("{}n{} is {} ms away and takes {} times as long", index == 0 ? "\n-- " : "; ", index,
+                        handicap.distance / 1ms, handicap.slowness);
+    ++index;
+  }
+  for (const ViewSpec& view : views | std::views::take(kViewsShown))
     text += fmt::format("\n{}{}", view.create_statement(), view.new_load_min ? " -- is replaced" : "");
   return text;
 }

@@ -31,6 +31,12 @@ std::optional<Duration> draw_lateness(sim::Random& random);
 // With its quotes.
 std::string as_option(std::optional<Duration> duration, std::string_view otherwise = "");
 
+// How one node differs from the best, until the faults are healed.
+struct Handicap {
+  Duration distance{};
+  int64_t slowness = 1;
+};
+
 struct Scenario {
   // The id of `readings`, which is created first.
   static constexpr uint32_t kTable = 1;
@@ -50,9 +56,15 @@ struct Scenario {
   // How far behind its feed's progress a straggler may be. Where all are saved, some are of any age.
   static constexpr Duration kStragglerAge = 8s;
 
+  // Raising this metric takes a node's workers for so long, in a steady run.
+  static constexpr const char* kStolenMicros = "stolen_micros";
+  // The last of every so many seeds is steady.
+  static constexpr uint64_t kSteadyEvery = 12;
+
   // Only a cluster.
   Scenario() = default;
   explicit Scenario(sim::Random& random);
+  static Scenario of_seed(uint64_t seed, sim::Random& random);
 
   // Then its tables and views are in the schema `grid`, and `public` has a namesake of `readings`.
   bool is_in_schema() const { return meters % 3 == 0 && meters > 0; }
@@ -60,6 +72,8 @@ struct Scenario {
   Timestamp event_time(Duration elapsed) const { return kFirstEventTime + elapsed * speed; }
   // At `elapsed`, retention cannot have touched records from here on.
   Timestamp kept_from(Duration elapsed) const;
+  // Of the node that is furthest from the others.
+  Duration longest_round_trip() const;
   bool has_pages() const { return view_tuning.window_bytes_max == 0; }
   bool has_spools() const { return view_tuning.backlog_bytes_max == 0; }
   std::string describe() const;
@@ -67,8 +81,14 @@ struct Scenario {
   // One node at a time is killed, paused or wholly or partly cut off, and finals must stay on time. Otherwise
   // anything goes.
   bool mild = false;
-  bool moves = false;  // Nodes are added, drained and removed.
-  size_t nodes = 3;    // At first.
+  // It is mild, but has only lag for faults. Many views are followed while their records keep changing, and
+  // work takes time. See lag.h.
+  bool steady = false;
+  bool has_spells = false;
+  bool has_analysts = true;
+  bool has_extremes = true;  // Some view may have a minimum or a maximum.
+  bool moves = false;        // Nodes are added, drained and removed.
+  size_t nodes = 3;          // At first.
   uint32_t partitions = 1;
   int32_t meters = 0;
   size_t feeds = 0;
@@ -98,6 +118,7 @@ struct Scenario {
   uint32_t first_shards = 1;  // At least.
   uint32_t shards_max = 1;    // They are doubled under faults until there are so many.
   sim::Conditions conditions;
+  std::vector<Handicap> handicaps;  // By node, if any has one.
   std::vector<ViewSpec> views;
   size_t first_views = 1;  // So many exist from the start. The others are created under faults.
   std::optional<size_t> published;

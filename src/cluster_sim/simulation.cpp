@@ -9,6 +9,7 @@
 #include "cluster_sim/eraser.h"
 #include "cluster_sim/faults.h"
 #include "cluster_sim/feeds.h"
+#include "cluster_sim/lag.h"
 #include "cluster_sim/lake.h"
 #include "cluster_sim/leap.h"
 #include "cluster_sim/long_writes.h"
@@ -55,10 +56,12 @@ class Run {
     stage_.check([&] {
       set_up();
       run_for(stage_.scenario.duration);
-      faults_->heal();
+      stage_.heal();
+      if (faults_) faults_->heal();
       finish_work();
       judge();
       retention_watcher_.reset();
+      if (stage_.scenario.steady) return;
       if (backups_ && !backups_->restores_beside()) {
         backups_->restore_in_place(last_end_ + kLongestWindow);
       } else if (stage_.random.chance(kLossChance)) {
@@ -99,6 +102,8 @@ class Run {
 
     for (const ViewSpec& view : stage_.scenario.views) subscribers_.emplace_back(stage_, view);
     subscribers_.emplace_back(stage_, stage_.random.pick(stage_.scenario.views));
+    stage_.nodes.set_handicaps(stage_.scenario.handicaps);
+    if (stage_.scenario.steady) return void(lag_.emplace(stage_));
     faults_.emplace(stage_);
     if (stage_.random.chance(kBackupChance)) backups_.emplace(stage_);
   }
@@ -147,6 +152,10 @@ class Run {
       await_last_word(kChangeDelayMax, [&] {
         return subscriber.outdated(stage_.model.now(), !subscriber.reads_records_in_pages());
       });
+    }
+    if (lag_) {
+      lag_->check_work();
+      return judge_sightings();
     }
     await_last_word(kChangeDelayMax, [&] { return outdated_copy(last_end_); });
     const auto pages = std::ranges::distance(stage_.model.readings.within({})) /
@@ -232,10 +241,11 @@ class Run {
                     stage_.nodes.damage());
       }
       if (faults_) faults_->tick();
+      if (lag_) lag_->tick();
       feeds_.tick();
       long_writes_.tick();
       sql_.tick();
-      column_adder_.tick();
+      if (!lag_) column_adder_.tick();
       for (Corrector& corrector : correctors_) corrector.tick();
       eraser_.tick();
       alterer_.tick();
@@ -270,6 +280,7 @@ class Run {
   RetentionChanger retention_changer_{stage_};
   std::list<Subscriber> subscribers_;
   std::optional<Faults> faults_;
+  std::optional<Lag> lag_;
   std::optional<Backups> backups_;
   Timestamp last_end_;
   Duration changed_until_{};  // When the last record had been saved.

@@ -44,7 +44,13 @@ Task<> SqlClients::act(size_t at) {
   const Timestamp from = now - random.between(1s, random.chance(0.7) ? 10s : 200s);
   const size_t view = random.below(created_.size());
   const uint64_t choice = random.below(20);
-  if (!created_[view] && (choice < 4 || stage_.healed)) {
+  if (stage_.scenario.steady) {
+    // Any other statement has its own reasons to scan.
+    const ViewSpec& spec = stage_.scenario.views[view];
+    const TimeRange closed{std::max(from, Scenario::kFirstEventTime + spec.size), shown_through(spec)};
+    if (stage_.scenario.has_analysts && choice < 8 && !window::is_empty(closed))
+      co_await read_view(at, spec, closed);
+  } else if (!created_[view] && (choice < 4 || stage_.healed)) {
     co_await create_view(at, view);
   } else if (choice == 4 || (restating_ && !restated_ && stage_.healed)) {
     co_await restate(at);

@@ -16,7 +16,9 @@ struct Stage {
   // After a mild fault, for the cluster to be whole again.
   static constexpr Duration kRespite = 6s;
 
-  explicit Stage(uint64_t seed) : world(seed) { world.conditions = scenario.conditions; }
+  explicit Stage(uint64_t seed) : world(seed), scenario(Scenario::of_seed(seed, random)) {
+    world.conditions = scenario.conditions;
+  }
 
   // Runs a check, and keeps the first broken promise.
   void check(const std::function<void()>& checks) {
@@ -30,6 +32,14 @@ struct Stage {
   void fail(const std::string& why) {
     spdlog::critical("{}", why);
     if (failure.empty()) failure = fmt::format("at {} ms: {}", world.elapsed() / 1ms, why);
+  }
+
+  // Clients make no more changes, no fault begins, and no node has a handicap.
+  void heal() {
+    spdlog::warn("healing");
+    healed = true;
+    healed_at = world.elapsed();
+    nodes.set_handicaps({});
   }
 
   // Whether a fault, or what it leaves behind, may have struck a request that was sent then.
@@ -70,7 +80,7 @@ struct Stage {
 
   sim::World world;
   sim::Random& random = world.random();
-  const Scenario scenario{random};
+  const Scenario scenario;
   Model model{scenario, world};
   Deployment nodes{world, scenario};
   Operator operators{world, nodes};

@@ -14,6 +14,9 @@ using window::Status;
 
 constexpr std::array kEmits = {Emit::kAll, Emit::kFinal, Emit::kChanges};
 constexpr Duration kFinalDelayMax = 5s;
+// With a node that is further away, as only steady runs have, a final may take so many round trips more.
+constexpr Duration kNearRoundTrip = 30ms;
+constexpr int kFarRoundTrips = 25;
 constexpr Duration kWholePeriod = 30s;
 // A few seconds of unread messages can fill their eighth of this.
 constexpr size_t kTinyMemoryBytes = 8 << 20;
@@ -258,6 +261,9 @@ void Subscriber::check_timeliness() {
   if (!stage_.scenario.mild || !reading_on_ || !stage_.sound_since[*reading_on_]) return;
   // With a round trip for every few records, its past or a burst takes longer than that.
   if (reads_records_in_pages()) return;
+  // Steady changes of dimensions have the whole table read again every few seconds, and there work takes
+  // time.
+  if (stage_.scenario.steady && stage_.scenario.has_dimensions) return;
   // A new view's past is its own work. That must go on, and its later finals are due once it has ended.
   if (const auto end = std::exchange(awaited_of_past_, std::nullopt); end && *end <= final_through_)
     past_came_at_ = stage_.world.elapsed();
@@ -266,15 +272,19 @@ void Subscriber::check_timeliness() {
   const auto passed = stage_.watermarks.lower_bound(next_end);
   if (passed == stage_.watermarks.end() || since == Duration::max()) return;
   if (!stage_.model.is_created(view_.name, Moment{passed->second})) awaited_of_past_ = next_end;
-  require(stage_.world.elapsed() - std::max(passed->second, since) <= kFinalDelayMax,
+  const Duration round_trip = stage_.scenario.longest_round_trip();
+  const Duration allowed = kFinalDelayMax + (round_trip > kNearRoundTrip ? kFarRoundTrips * round_trip : 0s);
+  require(stage_.world.elapsed() - std::max(passed->second, since) <= allowed,
           "the watermark passed {} at {} ms, and {} on n{} is still not final there", show(next_end),
           passed->second / 1ms, view_.name, *reading_on_);
 }
 
-// Only wild faults take a majority away.
+// Only wild faults take a majority away, and only spells of lag keep a partition from logging a restatement.
 void Subscriber::check_changes() const {
   const Moment due{stage_.world.elapsed() - kChangeDelayMax};
-  if (due.elapsed < (stage_.scenario.mild && !dawdles_ ? 0s : stage_.healed_at)) return;
+  if (due.elapsed <
+      (stage_.scenario.mild && !stage_.scenario.has_spells && !dawdles_ ? 0s : stage_.healed_at))
+    return;
   const std::string fault = outdated(due, false);
   require(fault.empty(), "a subscriber has not heard of a change in time: {}", fault);
   ++stage_.counters["changes_timed"];

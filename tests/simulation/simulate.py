@@ -59,6 +59,7 @@ RARE_PATHS = """
     shards_doubled sets_suspended_for_processors window_cells_gathered_total window_combiners_bypassed_total
     window_deliveries_spooled_total window_finals_held_back_total window_page_reads_total
     window_pane_sets_divided_by_value_total window_pane_sets_suspended_total window_pane_sets_widened_total
+    spells_far_away spells_without_processors window_reads_at_named_cuts_total
 """.split()
 
 
@@ -72,7 +73,7 @@ class Results:
 def run_process(program: Path, seeds: range) -> tuple[str, bool]:
     """Returns the output, and whether the process ran all its seeds."""
     command = ["prlimit", f"--cpu={BATCH_CPU_SECONDS_MAX}:{BATCH_CPU_SECONDS_MAX + 1}", "--core=0",
-               str(program), str(seeds.start), str(len(seeds))]
+               str(program), str(seeds.start), str(len(seeds)), str(seeds.step)]
     try:
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
                               timeout=BATCH_SECONDS_MAX)
@@ -102,7 +103,7 @@ def run_batch(program: Path, seeds: range) -> Results:
                 results.reached[name] += int(count)
             else:
                 results.failures[seed] = results.failures.get(seed, "") + line + "\n"
-        seeds = range(seeds.stop if complete else seed + 1, seeds.stop)
+        seeds = range(seeds.stop if complete else seed + seeds.step, seeds.stop, seeds.step)
     return results
 
 
@@ -129,6 +130,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--seeds", type=int, default=2000)
+    parser.add_argument("--step", type=int, default=1,
+                        help="between seeds; --first 11 --step 12 gives just the steady ones")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--failures-max", type=int, default=50, help="stop after so many")
     parser.add_argument("--counters", action="store_true", help="list how many seeds reached each counter")
@@ -136,14 +139,15 @@ def main() -> int:
     args = parser.parse_args()
 
     started = time.monotonic()
-    results, done = run_seeds(args.program, range(args.first, args.first + args.seeds), args.jobs,
-                              args.failures_max)
+    seeds = range(args.first, args.first + args.seeds * args.step, args.step)
+    results, done = run_seeds(args.program, seeds, args.jobs, args.failures_max)
     for seed, text in sorted(results.failures.items()):
         print(f"seed {seed}: {text}")
     if args.counters:
         for name, count in sorted(results.reached.items()):
             print(f"{count:8} {name}")
-    missed = [name for name in RARE_PATHS if done >= COVERAGE_SEEDS and not results.reached[name]]
+    covers_all = done >= COVERAGE_SEEDS and args.step == 1
+    missed = [name for name in RARE_PATHS if covers_all and not results.reached[name]]
     if missed:
         print("No seed reached", ", ".join(missed))
     slowest = sorted(results.cpu_seconds.items(), key=lambda item: -item[1])[:SLOWEST_SHOWN]
