@@ -18,4 +18,12 @@ size_t memory_only_in(const Snapshot& older, const Snapshot& newer) {
   return bytes;
 }
 
+bool keeps_damaged_file(const Snapshot& snapshot) {
+  const auto has_failed = [](const ComponentPtr& component) { return component->failed_check.load(); };
+  const Snapshot::State& state = snapshot.state();
+  return std::ranges::any_of(*state.components, has_failed) ||
+         std::ranges::any_of(*state.tombstones.stored, has_failed) ||
+         std::ranges::any_of(*state.receipts, has_failed);
+}
+
 }  // namespace millrace::lsm

@@ -110,7 +110,11 @@ void NamedCuts::trim(Table& table) const {
     return now - one.taken_at > kPinnedForMax ||
            (slowest.covers(one.name) && now - one.used_at > context_.tuning.snapshots_kept_for);
   };
+  const auto is_damaged = [](const Pinned& one) {
+    return lsm::keeps_damaged_file(one.view.records) || lsm::keeps_damaged_file(one.view.aside);
+  };
   for (std::deque<Pinned>& chain : std::views::values(table.chains)) {
+    std::erase_if(chain, is_damaged);
     while (!chain.empty() && is_needless(chain.front())) chain.pop_front();
   }
   std::erase_if(table.chains, [](const auto& chain) { return chain.second.empty(); });
