@@ -1,7 +1,10 @@
-# analyst-4: a long array of percentiles fails with `53200`
+# analyst-4: a long array of percentiles failed with `53200`
 
-**Open.** A model tester found it on commit 6ac57f47. The percentiles 1 to 99 of 600,000 values fail under `--memory 256MiB`, where they should spill. It still shows.
-
-**Cause.** Each fraction has a state of its own, so each value is kept 99 times.
-
-**The fix to try.** One state for all the fractions.
+- **Found by** a model tester, on commit 6ac57f47.
+- **How it showed.** The percentiles 1 to 99 of 600,000 values failed under `--memory 256MiB`, in about one run of eight, where they should spill.
+- **Cause.** Each fraction had a state of its own, so each value was kept, sent and sorted 99 times. Each of the 99 sorts may keep a minimum, and together those passed the query's limit.
+- **Fix.** The optimizer gives five or more percentiles of the same values one state, which picks all the results in one pass over the sorted values. It does so whether they were written as an array or one by one.
+  A node of an earlier release would not know that state, so this begins at `--finalize`.
+- **Not chosen.** Making that state in the binder. Views store their plans, so it would have been a new stored form, and it would have missed percentiles that are written one by one. A view therefore still keeps the values once for each fraction, within the views' memory.
+- **Cost.** None was seen. Fewer than five stay apart, since each alone needs no sort. That threshold was not tuned.
+- **Test.** `LargeQuery.ManyPercentilesOfTheSameValuesSpillAndAreThoseOfEachAlone`.

@@ -411,7 +411,7 @@ constexpr Definition kAggregates[] = {
 
 Type State::type() const {
   if (kind == Kind::kCount || kind == Kind::kDistinctSketch) return kBigint;
-  if (kind == Kind::kQuantileSketch) return kBytes;
+  if (kind == Kind::kQuantileSketch || has_many_fractions(*this)) return kBytes;
   return kind == Kind::kSum ? sum_type(inputs[0].type) : inputs[0].type;
 }
 

@@ -12,6 +12,13 @@ inline bool is_percentile(const State& state) {
 // That is a kPercentileDisc without a fraction.
 inline bool is_mode(const State& state) { return is_percentile(state) && state.inputs.size() == 2; }
 inline bool is_descending(const State& state) { return state.inputs.back() == boolean(true); }
+// One state may stand for several that differ only in their fractions. It has those as a bytea of doubles, in
+// ascending order, and finishes as a bytea from which "percentile of" takes each result. Since layout 9.
+inline bool has_many_fractions(const State& state) {
+  return is_percentile(state) && !is_mode(state) && state.inputs[1].type == kBytes;
+}
+// The kernel of that call. Its arguments are the finished state, and the fraction's place as a constant.
+Column percentile_of(const Column& finished, size_t place, Type type);
 
 // Leaves the groups without values. Each row has a group, a value, and how often that came; pairs may repeat.
 Batch take_counted_values(Accumulator& percentiles);
@@ -29,11 +36,13 @@ class PercentilePicker {
 
  private:
   void start_group(size_t group);
+  void end_group();
   void end_value();
 
   bool is_mode_;
   bool interpolates_;
-  std::optional<double> fraction_;
+  bool has_many_;
+  std::vector<double> fractions_;  // None if it is NULL.
   std::vector<int64_t> counts_;
   ColumnBuilder results_;
 
@@ -44,8 +53,9 @@ class PercentilePicker {
   size_t value_row_ = 0;
   Column value_;  // A copy of that row, between calls.
   int64_t repeats_ = 0;
-  // The result so far, or the value below it.
-  std::optional<Column> picked_;
+  // For each fraction that has been reached: the result so far, or the value below it.
+  std::vector<Column> picked_;
+  size_t settled_ = 0;  // So many of those are final.
   int64_t picked_repeats_ = 0;
 };
 

@@ -1,6 +1,7 @@
 // What turns finished states into aggregates' results. The names have spaces so as not to collide with SQL's.
 #include "expr/functions/calendar.h"
 #include "expr/functions/define.h"
+#include "expr/percentiles.h"
 #include "expr/states/cells.h"
 
 namespace millrace::expr {
@@ -23,6 +24,11 @@ void add_finishers(Registry& registry) {
   registry.add_generic("quantile of", [](const Expr& call) {
     return row_kernel(
         call, [](std::string_view sketch, double fraction) { return sketch_quantile(sketch, fraction); });
+  });
+  registry.add_generic("percentile of", [](const Expr& call) {
+    return [type = call.type, place = call.args[1].as<int32_t>()](Operands operands, size_t) {
+      return percentile_of(operands[0].column, place, type);
+    };
   });
   define(registry, "months of", [](Interval value) { return value.months; });
   define(registry, "days of", [](Interval value) { return value.days; });

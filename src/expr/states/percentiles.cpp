@@ -15,13 +15,20 @@ namespace {
 constexpr size_t kListedMax = 1 << 15;
 constexpr size_t kRepeatsMin = 4;
 
-std::optional<double> fraction_of(const State& state) {
-  if (is_mode(state)) return 0;
+std::vector<double> fractions_of(const State& state) {
+  if (is_mode(state)) return {0};
+  if (has_many_fractions(state)) {
+    const std::string& bytes = state.inputs[1].value.value();
+    std::vector<double> fractions(bytes.size() / sizeof(double));
+    std::memcpy(fractions.data(), bytes.data(), fractions.size() * sizeof(double));
+    return fractions;
+  }
   // Views are compiled on the loop.
   const std::optional<Expr> constant =
       within_units(size_t{1} << 20, [&] { return evaluate_constant(state.inputs[1]); });
   if (!constant) throw Error(sqlstate::kLimitExceeded, "a percentile's fraction takes too long to compute");
-  return constant->is_null() ? std::nullopt : std::optional(checked_fraction(constant->as<double>()));
+  if (constant->is_null()) return {};
+  return {checked_fraction(constant->as<double>())};
 }
 
 // The places, from zero, of the two values that a result lies between.
@@ -65,7 +72,10 @@ RowSpan group_ids(const Batch& pairs) { return pairs.columns[0].as<uint32_t>(); 
 class Percentiles final : public Cells {
  public:
   explicit Percentiles(const State& state)
-      : state_(state), fraction_(fraction_of(state)), types_{kInteger, state.type()}, listed_(types_) {}
+      : state_(state),
+        fractions_(fractions_of(state)),
+        types_{kInteger, state.inputs[0].type},
+        listed_(types_) {}
 
   size_t size() const override { return size_; }
   void grow(size_t groups) override { size_ = groups; }
@@ -121,7 +131,7 @@ class Percentiles final : public Cells {
 
   Column finish() const override {
     const Batch pairs = all();
-    if (!table_ && fraction_ && !is_mode(state_) && pairs.rows > 0) {
+    if (!table_ && !fractions_.empty() && !is_mode(state_) && !has_many_fractions(state_) && pairs.rows > 0) {
       if (types_[1].layout() == Layout::kInt32) return select<int32_t>(pairs);
       if (types_[1].layout() == Layout::kInt64) return select<int64_t>(pairs);
       if (types_[1].layout() == Layout::kDouble) return select<double>(pairs);
@@ -217,7 +227,7 @@ class Percentiles final : public Cells {
         continue;
       }
       note_work(16 * own.size());
-      const Position position(interpolates, *fraction_, std::ssize(own));
+      const Position position(interpolates, fractions_[0], std::ssize(own));
       const Key below = nth_least(own, position.below);
       if constexpr (kIsFloat) {
         const auto value_of = [flip](Key key) { return std::bit_cast<double>(ordered_bits(key ^ flip)); };
@@ -264,7 +274,7 @@ class Percentiles final : public Cells {
   }
 
   State state_;
-  std::optional<double> fraction_;
+  std::vector<double> fractions_;
   std::vector<Type> types_;
   size_t size_ = 0;
   BatchBuilder listed_;
@@ -295,12 +305,13 @@ void add_counts(const Batch& values, std::span<int64_t> counts) {
 PercentilePicker::PercentilePicker(const State& state, std::vector<int64_t> counts)
     : is_mode_(is_mode(state)),
       interpolates_(state.kind == State::Kind::kPercentileCont),
-      fraction_(fraction_of(state)),
+      has_many_(has_many_fractions(state)),
+      fractions_(fractions_of(state)),
       counts_(std::move(counts)),
       results_(state.type()) {}
 
 void PercentilePicker::add(const Batch& sorted) {
-  if (!fraction_ || sorted.rows == 0) return;
+  if (fractions_.empty() || sorted.rows == 0) return;
   note_work(16 * sorted.rows);
   const Column& values = sorted.columns[1];
   const RowSpan groups = group_ids(sorted);
@@ -328,25 +339,65 @@ Column PercentilePicker::finish() {
 }
 
 void PercentilePicker::start_group(size_t group) {
-  if (picked_) results_.append(*std::exchange(picked_, std::nullopt), 0, 1);
+  if (!picked_.empty()) end_group();
   results_.add_nulls(group - results_.size());
   group_ = group;
   seen_ = picked_repeats_ = 0;
 }
 
+// Many results are kept as where each begins and the last ends, and then their bytes.
+void PercentilePicker::end_group() {
+  if (has_many_) {
+    Buffer all;
+    auto end = static_cast<uint32_t>((picked_.size() + 1) * sizeof(uint32_t));
+    all.put(end);
+    for (const Column& result : picked_) all.put(end += bytes_of(result, 0)->size());
+    for (const Column& result : picked_) all.append(*bytes_of(result, 0));
+    note_work(all.size());
+    results_.add_string(all.view());
+  } else {
+    results_.append(picked_[0], 0, 1);
+  }
+  picked_.clear();
+  settled_ = 0;
+}
+
+Column percentile_of(const Column& finished, size_t place, Type type) {
+  Buffer slots;
+  StringsWriter strings(finished.size());
+  const bool is_string = type.layout() == Layout::kString;
+  const std::string zero(is_string ? 0 : type.width(), '\0');
+  for (size_t row = 0; row < finished.size(); ++row) {
+    std::string_view result = zero;
+    if (const std::optional<std::string_view> all = bytes_of(finished, row)) {
+      std::array<uint32_t, 2> edges{};
+      all->copy(reinterpret_cast<char*>(edges.data()), sizeof edges, place * sizeof(uint32_t));
+      result = all->substr(edges[0], edges[1] - edges[0]);
+    }
+    is_string ? strings.add(result) : slots.append(result);
+  }
+  return is_string ? strings.finish(type, finished.nulls) : Column{type, slots.share(), finished.nulls};
+}
+
 void PercentilePicker::end_value() {
   if (repeats_ == 0) return;
-  const int64_t first = std::exchange(seen_, seen_ + repeats_);
+  seen_ += repeats_;
   const auto value = [this] { return value_column_->slice(value_row_, value_row_ + 1); };
   if (is_mode_) {
-    if (repeats_ > picked_repeats_) picked_ = value();
+    if (repeats_ > picked_repeats_) picked_ = {value()};
     picked_repeats_ = std::max(picked_repeats_, repeats_);
   } else {
-    const Position position(interpolates_, *fraction_, counts_[*group_]);
-    if (first <= position.below && position.below < seen_) picked_ = value();
-    if (interpolates_ && first <= position.above && position.above < seen_)
-      picked_ =
-          repeat(constant(kDouble, position.between(picked_->as<double>()[0], value().as<double>()[0])));
+    for (size_t next = settled_; next < fractions_.size(); ++next) {
+      const Position position(interpolates_, fractions_[next], counts_[*group_]);
+      if (position.below >= seen_) break;
+      // Each of many would keep the batch that it came in.
+      if (next == picked_.size()) picked_.push_back(has_many_ ? repeat(constant(value())) : value());
+      if (position.above >= seen_) continue;
+      settled_ = next + 1;
+      if (!interpolates_) continue;
+      picked_[next] =
+          repeat(constant(kDouble, position.between(picked_[next].as<double>()[0], value().as<double>()[0])));
+    }
   }
   repeats_ = 0;
 }

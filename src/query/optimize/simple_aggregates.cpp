@@ -1,5 +1,7 @@
 // Work that an aggregate would do for each row, and that can be done for each group instead.
+#include "base/finalized.h"
 #include "expr/key_words.h"
+#include "expr/percentiles.h"
 #include "expr/resolve.h"
 #include "expr/rewrite.h"
 #include "query/optimize/optimize.h"
@@ -40,6 +42,41 @@ std::optional<State> cheaper_count(const State& count, std::span<const State> st
       count.kind, {expr::call("case", {expr::call("is not null", {terms[1]}), terms[0]})}, count.filter};
 }
 
+// Each percentile keeps all the values, so many of the same values share one state. A few are quicker apart,
+// since each alone needs no sort.
+struct SharedPercentile {
+  static std::optional<SharedPercentile> of(const State& state, std::span<const State> states) {
+    constexpr size_t kStatesMin = 5;
+    if (!has_fraction(state) || !is_finalized()) return std::nullopt;
+    std::vector<double> fractions;
+    for (const State& other : states) {
+      if (has_fraction(other) && other.kind == state.kind && other.filter == state.filter &&
+          other.inputs[0] == state.inputs[0] && other.inputs[2] == state.inputs[2])
+        fractions.push_back(other.inputs[1].as<double>());
+    }
+    if (fractions.size() < kStatesMin) return std::nullopt;
+    std::ranges::sort(fractions);
+    SharedPercentile shared{
+        state,
+        static_cast<int32_t>(std::ranges::find(fractions, state.inputs[1].as<double>()) - fractions.begin())};
+    shared.state.inputs[1] = expr::null(expr::kBytes);
+    shared.state.inputs[1].value.emplace(reinterpret_cast<const char*>(fractions.data()),
+                                         fractions.size() * sizeof(double));
+    return shared;
+  }
+
+  // One that is out of range is left to fail as it would alone.
+  static bool has_fraction(const State& state) {
+    if (!expr::is_percentile(state) || expr::is_mode(state) || expr::has_many_fractions(state)) return false;
+    const Expr& fraction = state.inputs[1];
+    return fraction.is_constant() && !fraction.is_null() && fraction.as<double>() >= 0 &&
+           fraction.as<double>() <= 1;
+  }
+
+  State state;
+  int32_t place;
+};
+
 class Simplifier {
  public:
   explicit Simplifier(const Aggregate& written) {
@@ -50,6 +87,12 @@ class Simplifier {
     if (aggregate_.keys.empty()) aggregate_.keys = written.keys;
     for (const Expr& key : written.keys) results_.values.push_back(of_keys(key));
     for (const State& state : written.states) {
+      if (const std::optional<SharedPercentile> shared = SharedPercentile::of(state, written.states)) {
+        results_.values.push_back(
+            expr::make_call("percentile of", state.type(),
+                            {column_of(shared->state), expr::constant(expr::kInteger, shared->place)}));
+        continue;
+      }
       const std::optional<State> count = cheaper_count(state, written.states);
       results_.values.push_back(of_states(count.value_or(state)));
       is_simpler_ |= count.has_value();

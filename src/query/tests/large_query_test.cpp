@@ -121,6 +121,36 @@ TEST(LargeQuery, PercentilesOfAGroupThatDoesNotFitSpill) {
   }
 }
 
+// A lone percentile has a state of its own, and many share one.
+TEST(LargeQuery, ManyPercentilesOfTheSameValuesSpillAndAreThoseOfEachAlone) {
+  LargeQueries cluster;
+  const auto query = [](std::string_view call, int from, int to, std::string_view keys) {
+    std::vector<std::string> calls;
+    for (int hundredth = from; hundredth <= to; ++hundredth)
+      calls.push_back(fmt::format(fmt::runtime(call), hundredth * 37 % 101 / 100.0));
+    return fmt::format(
+        "SELECT {} FROM (SELECT id, note, n * 100 + i AS v FROM t, generate_series(1, 10) i) s {}",
+        fmt::join(calls, ", "), keys);
+  };
+  for (const std::string_view call :
+       {"percentile_cont({}) WITHIN GROUP (ORDER BY v)", "percentile_disc({}) WITHIN GROUP (ORDER BY v DESC)",
+        "percentile_disc({}) WITHIN GROUP (ORDER BY note || v) FILTER (WHERE id > 0)",
+        "percentile_cont({}) WITHIN GROUP (ORDER BY v % 3 DESC) FILTER (WHERE id = 1 AND v < 50000)"}) {
+    for (const std::string_view keys : {"", "GROUP BY least(id, 2) ORDER BY least(id, 2)"}) {
+      cluster.sql("RESET ALL");
+      Lines expected = cluster.sql(query(call, 0, 3, keys));
+      ASSERT_THAT(expected.front(), testing::Not(StartsWith("ERROR")));
+      for (int from = 4; from < 40; from += 4) {
+        for (size_t row = 0; const std::string& more : cluster.sql(query(call, from, from + 3, keys)))
+          expected.at(row++) += " | " + more;
+      }
+      EXPECT_EQ(cluster.sql(query(call, 0, 39, keys)), expected);
+      cluster.sql("SET millrace.query_memory = '4MB'");
+      EXPECT_EQ(cluster.sql(query(call, 0, 39, keys)), expected);
+    }
+  }
+}
+
 // The keys of a part of the table fall on both sides of each choice that a partial aggregate makes.
 TEST(LargeQuery, GroupsAreRightWhetherOrNotTheyRepeat) {
   LargeQueries cluster;

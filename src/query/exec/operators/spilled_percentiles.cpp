@@ -9,7 +9,7 @@ SpilledPercentiles::SpilledPercentiles(const Aggregate& aggregate, const Room& r
   for (size_t place = 0; place < aggregate.states.size(); ++place) {
     const expr::State& state = aggregate.states[place];
     if (!expr::is_percentile(state)) continue;
-    const std::array types{expr::kInteger, state.type(), expr::kBigint};
+    const std::array types{expr::kInteger, state.inputs[0].type, expr::kBigint};
     const Sort sort{{{expr::column(0, types[0])}, {expr::column(1, types[1]), expr::is_descending(state)}}};
     percentiles_.push_back({place, make_stage(sort, types, room)});
   }
