@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/exertion.h"
 #include "expr/errors.h"
+#include "expr/scratch.h"
 
 namespace millrace::expr {
 namespace {
@@ -33,7 +34,20 @@ bool set_scratch(size_t bytes) {
   return true;
 }
 
+void make_room_for(size_t bytes) {
+  if (bytes > kFreeBytes + usage.scratch_bytes && !set_scratch(bytes - kFreeBytes + kScratchStepBytes))
+    throw Error(sqlstate::kOutOfMemory, "a node has no memory for {} MiB of computed text at once",
+                bytes >> 20);
+}
+
 }  // namespace
+
+void reserve_scratch(size_t bytes) {
+  if (usage.depth == 0) return;
+  // Only a worker can refuse, and this sends the work to one.
+  if (bytes > kFreeBytes) note_work(bytes);
+  make_room_for(usage.held_bytes + bytes);
+}
 
 Workspace::Workspace()
     : held_before_(usage.held_bytes),
@@ -60,11 +74,7 @@ void Workspace::take(size_t bytes) {
   if (usage.row_bytes > usage.row_bytes_max) throw TooManyRows();
   if (usage.held_bytes > kHeldBytesMax)
     throw Error(errors::kTooComplex, "the text computed at once exceeds {} MiB", kHeldBytesMax >> 20);
-  if (usage.held_bytes > kFreeBytes + usage.scratch_bytes &&
-      !set_scratch(usage.held_bytes - kFreeBytes + kScratchStepBytes)) {
-    throw Error(sqlstate::kOutOfMemory, "a node has no memory for {} MiB of computed text at once",
-                usage.held_bytes >> 20);
-  }
+  make_room_for(usage.held_bytes);
   note_work(bytes);
 }
 

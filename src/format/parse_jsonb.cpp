@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "format/jsonb_size.h"
 #include "format/parse.h"
 #include "format/print.h"
 #include "format/scan.h"
@@ -15,6 +16,10 @@ namespace ondemand = simdjson::ondemand;
 
 // A short number such as 1e100000 has many digits, so the result needs a limit of its own.
 constexpr size_t kResultBytesMax = size_t{64} << 20;
+// A parser keeps its buffers, so only texts up to this size use the thread's.
+constexpr size_t kKeptParserBytes = size_t{256} << 10;
+// The Buffer that a result is written to, the one that it has outgrown, and a copy.
+constexpr size_t kResultCopies = 3;
 
 bool is_json_number(std::string_view token) {
   Scanner in(token);
@@ -143,7 +148,9 @@ class Normalizer {
 };
 
 std::string normalize(std::string_view text, RepeatedField repeated, size_t bytes_max) {
-  thread_local ondemand::parser parser;
+  thread_local ondemand::parser kept_parser;
+  std::optional<ondemand::parser> own_parser;
+  ondemand::parser& parser = text.size() > kKeptParserBytes ? own_parser.emplace() : kept_parser;
   // Inside an array, a lone scalar is a value like any other.
   std::string wrapped;
   wrapped.reserve(text.size() + 2 + simdjson::SIMDJSON_PADDING);
@@ -164,7 +171,46 @@ std::string normalize(std::string_view text, RepeatedField repeated, size_t byte
   }
 }
 
+// The digits that an exponent may stand for. `text` follows its `e`.
+size_t digits_of_exponent(std::string_view text) {
+  constexpr size_t kDigitsMax = 150'000;  // More than a numeric can have.
+  Scanner in(text);
+  in.take_minus();
+  size_t digits = 0;
+  for (const char digit : in.take_digits()) digits = std::min(10 * digits + (digit - '0'), kDigitsMax);
+  return digits;
+}
+
 }  // namespace
+
+size_t bytes_to_normalize_jsonb(std::string_view text) {
+  constexpr size_t kMemberBytes = 48;
+  size_t marks = 0;
+  size_t members = 0;
+  size_t digits = 0;
+  for (size_t at = 0; at < text.size(); ++at) {
+    const char c = text[at];
+    if (c == '"') {
+      for (++at; at < text.size() && text[at] != '"';) at += text[at] == '\\' ? 2 : 1;
+    } else if (c == 'e' || c == 'E') {
+      digits += digits_of_exponent(text.substr(at + 1));
+    } else {
+      marks += c == ',' || c == ':' || c == '[' || c == '{' ? 1 : 0;
+      members += c == ':' ? 1 : 0;
+    }
+  }
+  // The parser has a copy of the text, one of its strings, and the places of each mark and of what follows
+  // it.
+  const size_t parser_bytes = 2 * text.size() + 2 * marks * sizeof(uint32_t);
+  const size_t result_bytes = text.size() + std::min(marks + digits, kResultBytesMax);
+  return parser_bytes + members * kMemberBytes + kResultCopies * result_bytes;
+}
+
+size_t bytes_to_quote_json(std::string_view text) {
+  constexpr size_t kEscapeBytes = 5;
+  const auto is_escaped = [](char c) { return static_cast<uint8_t>(c) < ' ' || c == '"' || c == '\\'; };
+  return kResultCopies * (text.size() + kEscapeBytes * std::ranges::count_if(text, is_escaped));
+}
 
 std::string normalize_jsonb(std::string_view text) {
   return normalize(text, RepeatedField::kLastCounts, SIZE_MAX);

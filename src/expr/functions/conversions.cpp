@@ -5,6 +5,8 @@
 #include "expr/functions/define.h"
 #include "expr/json.h"
 #include "expr/resolve.h"
+#include "expr/scratch.h"
+#include "format/jsonb_size.h"
 #include "format/parse.h"
 #include "format/readers/cells.h"
 #include "format/readers/local_times.h"
@@ -43,6 +45,7 @@ Kernel parsing(const Expr& call, TextOf text_of = {}) {
     const bool makes_strings = type.layout() == Layout::kString;
     for (size_t row = 0, counted_bytes = 0; row < rows; ++row) {
       note_work(column.string(row).size());
+      if (type == kJsonb) reserve_scratch(format::bytes_to_normalize_jsonb(column.string(row)));
       column.is_null(row) ? out.add_null() : parser.append(text_of(column.string(row)), out);
       if (!makes_strings) continue;
       const size_t bytes = out.borrow().strings.chars.size();

@@ -5,7 +5,9 @@
 #include "expr/functions/define.h"
 #include "expr/json.h"
 #include "expr/resolve.h"
+#include "expr/scratch.h"
 #include "format/array.h"
+#include "format/jsonb_size.h"
 #include "format/parse.h"
 #include "format/print.h"
 
@@ -119,6 +121,8 @@ BuiltJson concatenate(Json a, Json b) {
     return objects || value.starts_with('[') ? value.substr(1, value.size() - 2) : value;
   };
   const Text comma = inside(a.text).empty() || inside(b.text).empty() ? "" : ",";
+  reserve_scratch(format::bytes_to_normalize_jsonb(a.text) + format::bytes_to_normalize_jsonb(b.text) +
+                  a.text.size() + b.text.size());
   return {format::normalize_jsonb(fmt::format("{}{}{}{}{}", objects ? '{' : '[', inside(a.text), comma,
                                               inside(b.text), objects ? '}' : ']'))};
 }
@@ -127,6 +131,8 @@ template <class Drops>
 BuiltJson without(Json value, Drops drops) {
   if (!value.text.starts_with('{') && !value.text.starts_with('['))
     throw Error(sqlstate::kInvalidParameter, "cannot delete from scalar");
+  constexpr size_t kCopies = 4;
+  reserve_scratch(kCopies * value.text.size());
   std::string kept;
   for (json::Items items(value.text); items.next();) {
     if (drops(items)) continue;

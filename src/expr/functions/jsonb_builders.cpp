@@ -2,7 +2,9 @@
 #include "base/finalized.h"
 #include "expr/functions/define.h"
 #include "expr/resolve.h"
+#include "expr/scratch.h"
 #include "format/array.h"
+#include "format/jsonb_size.h"
 #include "format/parse.h"
 #include "format/print.h"
 
@@ -10,6 +12,19 @@ namespace millrace::expr {
 namespace {
 
 using Text = std::string_view;
+
+// That joining a row's arguments makes of them.
+constexpr size_t kCopies = 4;
+
+std::string quoted(Text text) {
+  reserve_scratch(format::bytes_to_quote_json(text));
+  return format::to_json_string(text);
+}
+
+std::string normalized(const std::string& json) {
+  reserve_scratch(2 * json.size() + format::bytes_to_normalize_jsonb(json));
+  return format::normalize_jsonb(json);
+}
 
 // A printed time as ISO 8601 has it: with a T, and with an offset's minutes.
 std::string iso_time(Text printed) {
@@ -51,6 +66,7 @@ Kernel of_texts(Type type, Write write) {
       if (bytes > StringsWriter::kBytesMax)
         throw Error(sqlstate::kLimitExceeded, "the built value is too long");
       note_work(8 * bytes);
+      reserve_scratch(kCopies * bytes);
       results.add(write(values));
     }
     return results.finish(type);
@@ -63,17 +79,16 @@ std::string object_of(Values values) {
   std::string members;
   for (size_t i = 0; i < values.size(); i += 2) {
     if (!values[i]) throw Error(sqlstate::kInvalidParameter, "argument {}: key must not be null", i + 1);
-    members += fmt::format("{}{}:{}", i == 0 ? "" : ",", format::to_json_string(*values[i]),
-                           values[i + 1].value_or("null"));
+    members += fmt::format("{}{}:{}", i == 0 ? "" : ",", quoted(*values[i]), values[i + 1].value_or("null"));
   }
-  return format::normalize_jsonb("{" + members + "}");
+  return normalized("{" + members + "}");
 }
 
 std::string array_of(Values values) {
   std::string elements;
   for (const std::optional<Text>& value : values)
     elements.append(elements.empty() ? "" : ",").append(value.value_or("null"));
-  return format::normalize_jsonb("[" + elements + "]");
+  return normalized("[" + elements + "]");
 }
 
 std::string printed_array(Values values) {
@@ -103,7 +118,7 @@ Expr build_jsonb(std::string_view name, std::vector<Expr> args, const Context& c
 
 void add_jsonb_builders(Registry& registry) {
   define(registry, "iso time", iso_time).never_fails();
-  define(registry, "json string", [](Text text) { return format::to_json_string(text); }).never_fails();
+  define(registry, "json string", quoted).never_fails();
   // NaN and the infinities are strings.
   define(registry, "json float", [](Text number) {
     return number.ends_with('N') || number.ends_with('y') ? format::to_json_string(number)

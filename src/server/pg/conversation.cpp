@@ -1,5 +1,6 @@
 #include "server/pg/conversation.h"
 
+#include "format/jsonb_size.h"
 #include "format/parse.h"
 #include "format/readers/local_times.h"
 #include "query/parse/errors.h"
@@ -64,6 +65,14 @@ bool names_statement(Message& message) {
   if (kind != 'S' && kind != 'P')
     throw Error(sqlstate::kProtocolViolation, "invalid message subtype {}", int{kind});
   return kind == 'S';
+}
+
+// The loop parses one parameter at a time, so each may have as much as all of a pool's computed values.
+void check_room_for_jsonb(const MemoryBudget& memory, std::string_view text) {
+  if (const size_t bytes = format::bytes_to_normalize_jsonb(text); bytes > memory.limit_bytes() / 8) {
+    throw Error(sqlstate::kOutOfMemory, "a node has no memory for the {} MiB that a jsonb parameter takes",
+                bytes >> 20);
+  }
 }
 
 }  // namespace
@@ -302,6 +311,7 @@ Task<> Conversation::bind(Message message) {
       bound.parameters.push_back(parse_binary_array(message.bytes(size)));
     } else {
       const std::string_view value = message.bytes(size);
+      if (types[index].id == TypeId::kJsonb) check_room_for_jsonb(runtime_.memory(), value);
       bound.parameters.push_back(parse_parameter(value, formats.binary(index), types[index],
                                                  declared_oid(bound.prepared, index), options));
       if (types[index].id != TypeId::kTimestamp || formats.binary(index)) continue;
