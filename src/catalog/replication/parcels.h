@@ -28,10 +28,15 @@ class Parcels {
  public:
   using Name = std::pair<uint64_t, uint64_t>;
 
+  // A proposal is fetched once, by the leader. An update is fetched by any number of nodes, which give it up
+  // if their logs bring it first.
+  enum class Kind : uint8_t { kProposal, kUpdate };
+
   explicit Parcels(Rpc& rpc);
 
   // Keeps the bytes until nobody has asked for them for a while. Offers under one name share them.
-  Parcel offer(Name name, const std::function<Bytes()>& make);
+  // They go sooner if newer offers take much memory.
+  Parcel offer(Kind kind, Name name, const std::function<Bytes()>& make);
   // Fails once it is no longer wanted.
   Task<Result<Bytes>> fetch(Address from, Parcel parcel, std::function<bool()> is_wanted);
 
@@ -40,8 +45,11 @@ class Parcels {
     uint64_t id = 0;
     Bytes bytes;
     Timer expiry;
+    Instant asked_at;
+    bool may_go = false;  // A proposal may not until it has been fetched.
   };
 
+  void make_room();
   void renew(Name name);
   Task<Bytes> answer(FetchPiece request);
 

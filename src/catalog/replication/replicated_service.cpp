@@ -446,7 +446,8 @@ Task<Result<Consult::Reply>> ReplicatedService::ask(Address node, std::optional<
   // A node that is reached only by a detour may know no way back to fetch a parcel.
   if (request.proposal && bytes_of_rows(request.proposal->change) > kWholeBytesMax && !rpc_.suspects(node)) {
     const Change change = std::exchange(request.proposal->change, Together());
-    request.change = parcels_.offer({request.proposal->id, 0}, [&] { return to_stored(change); });
+    request.change = parcels_.offer(Parcels::Kind::kProposal, {request.proposal->id, 0},
+                                    [&] { return to_stored(change); });
   }
   Result<Consult::Reply> reply = co_await rpc_.call(node, request, timeout);
   if (reply && reply->time) {
@@ -580,7 +581,8 @@ Task<bool> ReplicatedService::answer(AwaitDrops request) {
 Task<Parcel> ReplicatedService::answer(OfferUpdate request) {
   check_running();
   const Update update = copy_.update_from(request.version);
-  co_return parcels_.offer({update.whole ? 0 : request.version, copy_.newest()->version},
+  co_return parcels_.offer(Parcels::Kind::kUpdate,
+                           {update.whole ? 0 : request.version, copy_.newest()->version},
                            [&] { return to_stored(update); });
 }
 
