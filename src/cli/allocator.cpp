@@ -3,6 +3,8 @@
 #include <sys/prctl.h>
 
 #include "base/async.h"
+#include "base/memory_gate.h"
+#include "base/refusable.h"
 #include "runtime/cpu_meter.h"
 
 extern "C" {
@@ -39,17 +41,37 @@ constexpr int kInLoopArena = 1 << 20;  // MALLOCX_ARENA(0), where every thread b
 // allocated and not touched yet.
 constexpr size_t kUnseenBytesMax = 128 << 20;
 constexpr size_t kLookEveryBytesMin = 1 << 20;
+// A request with less than this part of a full node is not what has filled it.
+constexpr size_t kSmallRequestShare = 128;
 
 std::atomic<bool> memory_is_tight = false;
 // Beyond this the process does not grow while the allocator has free pages.
 std::atomic<size_t> resident_bytes_max = SIZE_MAX;
 std::atomic<size_t> bytes_after_purge = 0;  // Only then is all that is resident known to be in use.
+std::atomic<size_t> full_bytes = SIZE_MAX;  // See MemoryMarks.
+std::atomic<size_t> brink_bytes = SIZE_MAX;
+std::atomic<Metrics::Value*> in_use_gauge = nullptr;
+
+const uint64_t& counter_of_this_thread(const char* name) {
+  uint64_t* counter = nullptr;
+  size_t size = sizeof counter;
+  mallctl(name, static_cast<void*>(&counter), &size, nullptr, 0);
+  return *counter;
+}
 
 uint64_t bytes_allocated_by_this_thread() {
-  uint64_t bytes = 0;
-  size_t size = sizeof bytes;
-  mallctl("thread.allocated", &bytes, &size, nullptr, 0);
+  thread_local const uint64_t& bytes = counter_of_this_thread("thread.allocatedp");
   return bytes;
+}
+
+int64_t bytes_kept_by_this_thread() {
+  thread_local const uint64_t& freed = counter_of_this_thread("thread.deallocatedp");
+  return static_cast<int64_t>(bytes_allocated_by_this_thread() - freed);
+}
+
+void note_in_use(size_t bytes) {
+  Refusable::set_at_brink(bytes >= brink_bytes);
+  if (Metrics::Value* const gauge = in_use_gauge) *gauge = static_cast<int64_t>(bytes);
 }
 
 // The allocator takes fresh pages only if no freed ones will do, so this is cheap while the last run is
@@ -87,28 +109,36 @@ void trim_thread_cache() {
 
 void purge() {
   mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // All arenas.
-  bytes_after_purge = resident_bytes();
+  note_in_use(bytes_after_purge = resident_bytes());
+}
+
+void purge_from(size_t bytes_max) {
+  mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
+  // The allocator would let a second thread go on while the first one's pages are still resident.
+  static std::mutex purging;
+  const std::scoped_lock lock(purging);
+  if (resident_bytes() >= bytes_max) purge();
 }
 
 // Free pages often do not suit a request, and busy workers touch tens of megabytes sooner than any other
 // thread would notice. So whoever allocates makes the room. Returns how much it may allocate before it looks
 // again.
-[[gnu::noinline]] size_t make_room_for(size_t bytes) {
+[[gnu::noinline]] size_t make_room_for(size_t bytes, bool may_throw) {
   const size_t bytes_max = resident_bytes_max;
   if (bytes_max == SIZE_MAX) return kLookEveryBytesMin;
-  if (const size_t needed = resident_bytes() + bytes; needed < bytes_max)
-    return std::max(kLookEveryBytesMin, (bytes_max - needed) / 64);
-  mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
-  // The allocator would let a second thread go on while the first one's pages are still resident.
-  static std::mutex purging;
-  const std::scoped_lock lock(purging);
-  if (resident_bytes() + bytes >= bytes_max) purge();
+  do {
+    const size_t coming = std::max(bytes, Refusable::note_allocation(bytes));
+    if (const size_t needed = resident_bytes() + coming; needed < bytes_max)
+      return std::max(kLookEveryBytesMin, (bytes_max - needed) / 64);
+    purge_from(bytes_max - std::min(coming, bytes_max));
+  } while (Refusable::make_room(static_cast<int64_t>(full_bytes - resident_bytes()),
+                                full_bytes / kSmallRequestShare, may_throw));
   return kLookEveryBytesMin;
 }
 
-void before_allocating(size_t bytes) {
+void before_allocating(size_t bytes, bool may_throw) {
   thread_local size_t allowed_bytes = 0;
-  allowed_bytes = bytes < allowed_bytes ? allowed_bytes - bytes : make_room_for(bytes);
+  allowed_bytes = bytes < allowed_bytes ? allowed_bytes - bytes : make_room_for(bytes, may_throw);
 }
 
 bool is_near_limit(Runtime& runtime, size_t percent) {
@@ -141,17 +171,28 @@ void tune_allocator() {
 // On a thread of its own, since the loop and the workers are at their slowest just when it is needed.
 std::jthread keep_within_memory(Runtime& runtime) {
   const size_t limit = runtime.memory().limit_bytes();
+  if (mallctl == nullptr) return {};
+  full_bytes = MemoryMarks(limit).full_bytes;
+  brink_bytes = MemoryMarks(limit).brink_bytes;
+  Refusable::measure_with(bytes_kept_by_this_thread);
   resident_bytes_max = limit - std::min(limit / 4, kUnseenBytesMax);
   // A huge page is resident once any of it is touched, which a small node cannot afford.
   if (limit <= kSmallNodeBytes) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   return std::jthread([&runtime](const std::stop_token& stop) {
-    while (mallctl != nullptr && !stop.stop_requested()) {
+    Metrics::Value& stopped = runtime.metrics()["memory_requests_stopped_total"];
+    in_use_gauge = &runtime.metrics()[kMemoryInUse];
+    while (!stop.stop_requested()) {
       std::this_thread::sleep_for(time_to_fill(runtime));
+      stopped = Refusable::stopped_count();
       memory_is_tight = is_near_limit(runtime, 40) && !has_room_for_caches(runtime);
-      if (!is_near_limit(runtime, 80)) continue;
-      ++runtime.metrics()["memory_purges_total"];
-      purge();
+      if (is_near_limit(runtime, 80)) {
+        ++runtime.metrics()["memory_purges_total"];
+        purge();
+      } else {
+        note_in_use(resident_bytes());
+      }
     }
+    in_use_gauge = nullptr;
   });
 }
 
@@ -194,12 +235,12 @@ Task<> keep_pages_ready(Runtime& runtime) {
 // The linker sends the program's calls of `operator new` and posix_memalign() here.
 void* wrapped_new(size_t bytes) asm("__wrap__Znwm");
 void* wrapped_new(size_t bytes) {
-  millrace::cli::before_allocating(bytes);
+  millrace::cli::before_allocating(bytes, true);
   return real_new(bytes);
 }
 
 int wrapped_memalign(void** memory, size_t alignment, size_t bytes) asm("__wrap_posix_memalign");
 int wrapped_memalign(void** memory, size_t alignment, size_t bytes) {
-  millrace::cli::before_allocating(bytes);
+  millrace::cli::before_allocating(bytes, false);
   return real_memalign(memory, alignment, bytes);
 }

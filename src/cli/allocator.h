@@ -12,7 +12,8 @@ namespace millrace::cli {
 void tune_allocator();
 
 // Freed pages are kept for minutes. This gives them back at once whenever the process nears its memory limit.
-// From then on, so does any thread before an allocation that would take it too near.
+// From then on, so does any thread before an allocation that would take it too near. It also drives the
+// backstop: see base/memory_gate.h and base/refusable.h.
 [[nodiscard]] std::jthread keep_within_memory(Runtime& runtime);
 
 // Call on a worker after each job. It chooses the thread's arena, and empties its cache while memory is

@@ -84,6 +84,12 @@ class Execution {
 
   // PostgreSQL's command tag, such as "INSERT 0 3", once the statement has ended.
   virtual std::string tag() const = 0;
+
+  // Keeps what was reserved for the statement, for as long as this lives.
+  void keep(std::shared_ptr<void> room) { room_ = std::move(room); }
+
+ private:
+  std::shared_ptr<void> room_;
 };
 
 }  // namespace millrace::query

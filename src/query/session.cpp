@@ -2,10 +2,12 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "base/refusable.h"
 #include "base/stoppable.h"
 #include "catalog/model/roles.h"
 #include "expr/evaluator.h"
 #include "format/readers/local_times.h"
+#include "query/column_room.h"
 #include "query/command/contention.h"
 #include "query/command/rowset.h"
 #include "query/deadline.h"
@@ -47,9 +49,11 @@ Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment giv
   const bool is_long = statement.text().size() * runs > kShortStatementBytes ||
                        !given.array_parameters.empty() || !given.catalog->plain_views.empty();
   auto work = [statement = std::move(statement), given = std::move(given)] {
-    const auto bound = std::make_shared<Bound>(statement, Binder{given});
-    bound->command = bind_command(bound->binder, bound->statement);
-    return bound;
+    return Refusable::run(statement.memory_bytes(), [&] {
+      const auto bound = std::make_shared<Bound>(statement, Binder{given});
+      bound->command = bind_command(bound->binder, bound->statement);
+      return bound;
+    });
   };
   Runtime& runtime = session.engine.runtime();
   if (is_long) co_return co_await offload_stoppable(runtime, Priority::kIntake, std::move(work));
@@ -320,8 +324,44 @@ Task<ExecutionPtr> run_by_latest_limits(SessionState& session, Command& command)
   return until_deadline(session, command.run(session));
 }
 
-Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared, ParameterSets sets,
-                                std::vector<Column> later_parameters) {
+// The most columns that its batches can have. A statement that only defines something has no batches.
+size_t width_of(const Bound& bound) {
+  const Node& node = bound.statement.tree();
+  constexpr std::array kWithRows = {PG_QUERY__NODE__NODE_SELECT_STMT, PG_QUERY__NODE__NODE_INSERT_STMT,
+                                    PG_QUERY__NODE__NODE_UPDATE_STMT, PG_QUERY__NODE__NODE_DELETE_STMT,
+                                    PG_QUERY__NODE__NODE_COPY_STMT};
+  if (std::ranges::count(kWithRows, node.node_case) == 0) return 0;
+  const Environment& environment = bound.binder.environment;
+  size_t width = bound.command.columns ? bound.command.columns->size() : 0;
+  for (const uint32_t id : std::views::keys(environment.rights_used)) {
+    if (const partition::TablePtr table = catalog::find(environment.catalog->tables, id))
+      width = std::max(width, table->schema.size());
+  }
+  return width;
+}
+
+// Only a bound statement knows how much room it needs. But that is large itself, so one that has to wait is
+// bound again afterwards.
+Task<std::shared_ptr<Bound>> bind_with_room(SessionState& session, std::function<Environment()> environment,
+                                            Statement statement, ColumnRoom& room) {
+  std::shared_ptr<Bound> bound = co_await bind(session, environment(), statement);
+  session.has_bound = true;
+  const size_t width = width_of(*bound);
+  const auto writes = [](const auto& used) { return (catalog::bit(used.second) & catalog::kAllWrites) != 0; };
+  const ColumnUse use = std::ranges::any_of(bound->binder.environment.rights_used, writes)
+                            ? ColumnUse::kWriting
+                            : ColumnUse::kReading;
+  if (std::optional<ColumnRoom> given = try_reserve_columns(session.engine.runtime(), use, width)) {
+    room = std::move(*given);
+    co_return bound;
+  }
+  bound.reset();
+  room = co_await reserve_columns(session.engine.runtime(), use, width, sqlstate::kOutOfMemory);
+  co_return co_await bind(session, environment(), std::move(statement));
+}
+
+Environment environment_to_run(const SessionState& session, const Prepared& prepared, ParameterSets sets,
+                               std::vector<Column> later_parameters) {
   Environment environment = environment_of(session);
   environment.set_parameters(sets.front());
   environment.later_parameters = std::move(later_parameters);
@@ -329,8 +369,15 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   environment.array_parameters = prepared.array_parameters;
   environment.parameter_types.assign(prepared.parameter_types.begin(), prepared.parameter_types.end());
   if (sets.size() > 1) environment.parameter_sets = std::move(sets);
-  const std::shared_ptr<Bound> bound = co_await bind(session, std::move(environment), prepared.statement);
-  session.has_bound = true;
+  return environment;
+}
+
+Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared, const ParameterSets& sets,
+                                const std::vector<Column>& later_parameters) {
+  ColumnRoom room;
+  const std::shared_ptr<Bound> bound = co_await bind_with_room(
+      session, [&] { return environment_to_run(session, prepared, sets, later_parameters); },
+      prepared.statement, room);
   check_columns(prepared, bound->command.columns.value_or(Schema()));
   check_parameters_were_read_right(prepared, *bound);
   // No snapshot outlasts its statement, so one such statement is all that this level can promise.
@@ -343,6 +390,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
     co_await isolate_cursors(session, bound->binder.environment);
   co_await session.audit.note_bound(prepared.statement.tree(), bound->binder.environment);
   ExecutionPtr execution = co_await run_by_latest_limits(session, bound->command);
+  if (execution->kind() != Execution::Kind::kCommand) execution->keep(std::move(room));
   if (*bound->binder.environment.context.has_used_now) session.effects.note_use_of_now();
   if (session.audit.finish(session.has_changes())) co_await session.audit.saved();
   co_return execution;

@@ -24,6 +24,8 @@ Share share_of(InputKind kind, size_t bytes) {
   }
   if (kind == InputKind::kParquet)
     return {R"(client_input_bytes{of="parquet"})", R"(client_input_refusals_total{of="parquet"})", 16};
+  if (kind == InputKind::kLongRows)
+    return {R"(client_input_bytes{of="long_rows"})", R"(client_input_refusals_total{of="long_rows"})", 4};
   if (bytes > kLargeBytes)
     return {"large_statement_bytes", R"(client_input_refusals_total{of="large_statements"})", 10};
   return {R"(client_input_bytes{of="messages"})", R"(client_input_refusals_total{of="messages"})", 16};

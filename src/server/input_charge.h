@@ -14,6 +14,7 @@ enum class InputKind : uint8_t {
   kLongRecord,
   kCompressionWindow,
   kParquet,
+  kLongRows,  // Of results, until they are sent.
 };
 
 // Some bytes of a share, for as long as this lives. A few kilobytes are never refused, nor is a charge that

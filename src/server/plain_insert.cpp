@@ -3,9 +3,11 @@
 #include <re2/re2.h>
 
 #include "base/async.h"
+#include "base/refusable.h"
 #include "format/parse.h"
 #include "format/readers/cells.h"
 #include "format/readers/plain_columns.h"
+#include "format/record_size.h"
 #include "query/command/record_sizes.h"
 #include "query/settings.h"
 #include "server/pg/types.h"
@@ -87,6 +89,8 @@ class TupleReader {
   std::string_view take_value(const Field& column) {
     if (take('\'')) {
       const std::string_view text = take_string();
+      // Parsing that takes many times its size, which an ordinary INSERT reserves.
+      require(column.type.id != TypeId::kJsonb || text.size() <= format::kRecordBytesMax);
       if (!rest_.starts_with(',')) require(!take("::") || take(pg::wire_type_of(column.type).name));
       return text;
     }
@@ -224,7 +228,8 @@ Task<std::unique_ptr<query::Execution>> try_plain_insert(Runtime& runtime, query
         [text = Bytes::copy_of({tuples.data(), tuples.size()}), columns = copy->columns(),
          needs_offset = given.zone ? std::nullopt : given.event_time,
          options = query::format_options(given.zone.value_or("UTC"), session.show("DateStyle"))] {
-          Batch read = TupleReader(text, columns, needs_offset, options).read();
+          Batch read = Refusable::run(
+              text.size(), [&] { return TupleReader(text, columns, needs_offset, options).read(); });
           query::check_record_sizes(read);
           return read;
         });

@@ -4,6 +4,8 @@
 
 #include "base/finalized.h"
 #include "base/handle.h"
+#include "base/memory_gate.h"
+#include "base/refusable.h"
 #include "base/spill_space.h"
 #include "column/builder.h"
 #include "format/readers/invalid_key.h"
@@ -88,9 +90,50 @@ Task<> RecordStream::make_room() {
 Task<Bytes> RecordStream::receive() {
   Task<Bytes> read = window_.await_sender(source_(piece_bytes()));
   Bytes chunk = co_await (long_record_ ? long_record_->await_sender(std::move(read)) : std::move(read));
+  received_bytes_ += chunk.size();
   window_.note_received(chunk.size());
   if (long_record_) long_record_->note_received(chunk.size());
   co_return chunk;
+}
+
+// A few records are as likely to be live, and take next to nothing.
+bool RecordStream::is_bulk() const {
+  constexpr size_t kFewBytes = size_t{64} << 10;
+  return gives_way_ && (received_bytes_ > kFewBytes || reader_->parquet_bytes() > 0);
+}
+
+Task<std::shared_ptr<void>> RecordStream::take_memory_turn() {
+  const std::shared_ptr<void> waiting = on_wait_ ? on_wait_() : nullptr;
+  co_return released_on_loop(runtime_, co_await wait_for_memory(runtime_, BulkWork::kLoad));
+}
+
+Task<std::optional<format::Records>> RecordStream::parse() try {
+  std::shared_ptr<void> memory_turn;
+  if (is_bulk() && is_near_memory_limit(runtime_)) memory_turn = co_await take_memory_turn();
+  std::shared_ptr<void> turn;
+  if (take_turn_) turn = co_await take_turn_();
+  // A source may overshoot, which should not leave a sliver for a batch of its own.
+  const auto step = [reader = reader_, bytes = 2 * piece_bytes(), gives_way = gives_way_] {
+    if (!gives_way) return reader->next(bytes);
+    const size_t held_bytes = reader->unfinished_bytes() + reader->window_bytes() + reader->parquet_bytes();
+    return Refusable::run(held_bytes, [&] { return reader->next(bytes); }, Refusable::AtBrink::kGoesOn);
+  };
+  std::optional<format::Records> records;
+  if (reader_->has_much_to_do()) {
+    records = co_await offload(runtime_, Priority::kIntake, step);
+  } else {
+    records = step();  // Cheaper than waking a worker.
+  }
+  if (!records || records->size() == 0) co_return records;
+  if (records->generation != no_records_.generation)
+    no_records_ = {.batch = records->batch.take(Rows{}), .generation = records->generation};
+  if (long_record_) keep_with(records->batch, std::move(long_record_));
+  if (turn) keep_with(records->batch, released_on_loop(runtime_, std::move(turn)));
+  if (memory_turn) keep_with(records->batch, std::move(memory_turn));
+  co_return records;
+} catch (const Error& error) {
+  if (!gives_way_ || !error.is(sqlstate::kOutOfMemory)) throw;
+  throw Error(kTooMuchInput, "{}", error.message());
 }
 
 Task<std::optional<format::Records>> RecordStream::next() {
@@ -98,24 +141,8 @@ Task<std::optional<format::Records>> RecordStream::next() {
   for (const Instant began = runtime_.now();;) {
     if (runtime_.now() - began >= kSilenceMax && holds_records()) co_return no_records_;
     co_await make_room();
-    std::shared_ptr<void> turn;
-    if (take_turn_) turn = co_await take_turn_();
-    // A source may overshoot, which should not leave a sliver for a batch of its own.
-    const auto step = [reader = reader_, bytes = 2 * piece_bytes()] { return reader->next(bytes); };
-    std::optional<format::Records> records;
-    if (reader_->has_much_to_do()) {
-      records = co_await offload(runtime_, Priority::kIntake, step);
-    } else {
-      records = step();  // Cheaper than waking a worker.
-    }
-    if (records && records->size() > 0) {
-      if (records->generation != no_records_.generation)
-        no_records_ = {.batch = records->batch.take(Rows{}), .generation = records->generation};
-      if (long_record_) keep_with(records->batch, std::move(long_record_));
-      if (turn) keep_with(records->batch, released_on_loop(runtime_, std::move(turn)));
-      co_return records;
-    }
-    turn.reset();
+    std::optional<format::Records> records = co_await parse();
+    if (records && records->size() > 0) co_return records;
     if (records) continue;
     if (reader_->awaits_columns()) {
       co_await look_up_columns_();

@@ -45,11 +45,16 @@ class RecordStream {
   // Has each batch wait for a turn before it is parsed. It keeps that until its rows are dropped.
   using TakeTurn = std::function<Task<std::shared_ptr<void>>()>;
   void take_turns(TakeTurn take_turn) { take_turn_ = std::move(take_turn); }
+  // For a load that is no feed. Near the node's limit of memory it waits, and it may fail with kTooMuchInput.
+  void give_way() { gives_way_ = true; }
 
  private:
   size_t piece_bytes() const;
   Task<> make_room();
   Task<Bytes> receive();
+  bool is_bulk() const;
+  Task<std::shared_ptr<void>> take_memory_turn();
+  Task<std::optional<format::Records>> parse();
 
   Runtime& runtime_;
   Metrics::Value& streams_;
@@ -62,6 +67,8 @@ class RecordStream {
   InputCharge window_{runtime_, InputKind::kCompressionWindow};
   InputCharge parquet_{runtime_, InputKind::kParquet};
   std::shared_ptr<InputCharge> long_record_;  // While one that is longer than a piece is arriving.
+  size_t received_bytes_ = 0;
+  bool gives_way_ = false;
   bool ended_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "query/command/rowset.h"
 
 #include "base/log.h"
+#include "base/memory_gate.h"
 #include "catalog/model/row_security.h"
 #include "column/builder.h"
 #include "erasure/protocol.h"
@@ -226,6 +227,7 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
       plan_(over_saved_tables(session, std::move(plan))),
       began_at_(session.engine.runtime().now()) {
   if (session.settings.show("transaction_isolation") == "repeatable read") refuse_second_reads(*plan_);
+  run_.memory->gives_way = !session.effects.has_statement_written();
   tables_ = tables_read(*plan_);
   all_tables_.insert(tables_.begin(), tables_.end());
   for_each_source(*plan_, [this](const Plan& each) {
@@ -318,7 +320,9 @@ Task<std::optional<Batch>> Rowset::next() {
   std::unique_ptr<Stream> rows = std::move(rows_);
   const auto ending = on_release([this] {
     is_reading_ = false;
-    if (!rows_) run_.shared.clear();
+    if (rows_) return;
+    run_.shared.clear();
+    memory_turn_.reset();
   });
   interrupted_ = is_reading_ = true;
   Admission::Turn turn;
@@ -366,6 +370,9 @@ Task<std::optional<Batch>> Rowset::pull(Stream& rows) {
 
 Task<std::unique_ptr<Stream>> Rowset::start() {
   Plan plan = *std::exchange(plan_, std::nullopt);
+  Runtime& runtime = run_.engine.runtime();
+  if (!traits_.endless && run_.memory->gives_way && is_near_memory_limit(runtime) && may_be_long(plan))
+    memory_turn_ = co_await wait_for_memory(runtime, BulkWork::kQuery);
   if (traits_.heavy && !run_.engine.admission.has_turn_for(run_.memory->allowance().user)) {
     if (std::optional<Batch> all = co_await try_out_of_turn(plan)) {
       traits_.heavy = false;
@@ -403,6 +410,7 @@ void Rowset::abandon() {
   interrupted_ = true;
   rows_.reset();
   run_.shared.clear();
+  memory_turn_.reset();
 }
 
 Task<> Rowset::finish_reading(partition::TableId table) {

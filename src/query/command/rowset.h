@@ -74,6 +74,7 @@ class Rowset {
   std::multiset<partition::TableId> tables_;  // That it may yet read.
   std::vector<KeptTable> kept_tables_;
   std::unique_ptr<Stream> rows_;
+  std::shared_ptr<void> memory_turn_;  // If it began while the node was near its limit.
   MemoryPtr
       kept_in_;  // After finish_reading(). A session's cursors share one, since each may have a minimum.
   bool interrupted_ = false;

@@ -26,6 +26,7 @@ class BodyWriter {
   Task<> send() {
     co_await connection_.stream({out_.view()});
     out_.truncate(0);
+    if (out_.capacity() > kWholeBytesMax) out_ = {};
   }
 
   Task<> finish() {

@@ -11,6 +11,7 @@
 #include "format/readers/local_times.h"
 #include "format/scan.h"
 #include "partition/routing/tell_of_write.h"
+#include "query/column_room.h"
 #include "query/parse/errors.h"
 #include "query/service.h"
 #include "query/wide_writes.h"
@@ -54,7 +55,8 @@ std::optional<Syntax> syntax_of(const Request& request) {
   return std::nullopt;
 }
 
-format::ReadOptions read_options_of(const Request& request, const partition::TableDef& table) {
+format::ReadOptions read_options_of(const Call& call, const partition::TableDef& table) {
+  const Request& request = call.request;
   format::Options values;
   format::Conventions conventions{.spelling = format::Conventions::Spelling::kParameter};
   for (const format::InputOption& option : format::input_options()) {
@@ -62,7 +64,11 @@ format::ReadOptions read_options_of(const Request& request, const partition::Tab
     for (const std::string& value : request.parameter_list(option.name))
       option.set(value, values, conventions);
   }
-  return read_options_for(table, values, std::move(conventions));
+  format::ReadOptions options = read_options_for(table, values, std::move(conventions));
+  options.syntax = syntax_of(request).value();
+  options.keep_invalid = request.chooses("on_error", "error", "aside");
+  options.make_spool_file = spool_files_of(call.services.queries);
+  return options;
 }
 
 feed::Progress progress_of(const Request& request, const format::Options& options) {
@@ -172,16 +178,13 @@ class RecordsCall {
       : call_(call),
         expects_aside_(options.keep_invalid),
         table_(std::move(table)),
-        stream_(call.services.runtime, options, std::bind_front(&RecordsCall::read_body, this),
-                [this] { return upload_.note_wait(); }),
+        room_(query::try_reserve_columns(call.services.runtime, query::ColumnUse::kWriting,
+                                         table_->schema.size())),
+        stream_(room_ ? open_stream(options) : nullptr),
         upload_(call.services.runtime,
                 call.services.feeds.begin(table_, call.request.parameter("feed").value_or(""),
                                           terms_of(options), purpose),
-                [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {
-    if (!query::WideWrites::is_wide(*table_)) return;
-    stream_.take_turns(
-        [this] { return call_.services.queries.wide_writes().take_turn(table_, upload_.note_wait()); });
-  }
+                [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}
 
   Task<> run(feed::Progress progress) {
     if (const std::optional<Error> error = co_await failure_of(load())) {
@@ -214,6 +217,26 @@ class RecordsCall {
   }
 
  private:
+  std::unique_ptr<RecordStream> open_stream(format::ReadOptions options) {
+    auto stream = std::make_unique<RecordStream>(call_.services.runtime, std::move(options),
+                                                 std::bind_front(&RecordsCall::read_body, this),
+                                                 [this] { return upload_.note_wait(); });
+    if (call_.request.parameter("feed").value_or("").empty()) stream->give_way();
+    if (query::WideWrites::is_wide(*table_)) {
+      stream->take_turns(
+          [this] { return call_.services.queries.wide_writes().take_turn(table_, upload_.note_wait()); });
+    }
+    return stream;
+  }
+
+  // The request has begun, so the watermark knows of it meanwhile.
+  Task<> wait_for_room() {
+    const std::shared_ptr<void> waiting = upload_.note_wait();
+    room_ = co_await query::reserve_columns(call_.services.runtime, query::ColumnUse::kWriting,
+                                            table_->schema.size(), kTooMuchInput);
+    stream_ = open_stream(read_options_of(call_, *table_));
+  }
+
   feed::Terms terms_of(const format::ReadOptions& options) const {
     feed::Terms terms = terms_for(options);
     terms.authorise = [this] { call_.require(Right::kWrite, table_->id, table_->name); };
@@ -249,7 +272,8 @@ class RecordsCall {
     // The first rows have already waited for as long as the catalog took.
     for (Duration waited = std::min(call_.services.runtime.now() - call_.arrived_at, kPatience - kMoment);;
          waited = 0s) {
-      std::optional<format::Records> records = co_await stream_.next();
+      if (!stream_) co_await wait_for_room();
+      std::optional<format::Records> records = co_await stream_->next();
       // A token's expiry changes no epoch, so no partition would have the terms met again.
       call_.login.check(*call_.services.catalog.state(), call_.services.runtime.wall_time());
       if (!records) co_return co_await upload_.drain();
@@ -350,7 +374,8 @@ class RecordsCall {
   UnsavedRows unsaved_{call_.services.runtime};
   std::map<uint64_t, std::string> causes_;  // Of the first invalid rows.
   partition::TablePtr table_;
-  RecordStream stream_;
+  std::optional<query::ColumnRoom> room_;
+  std::unique_ptr<RecordStream> stream_;  // Once there is room for it.
   Upload upload_;
   bool is_unknown_ = false;  // Neither the clock nor a partition has heard of it, so it must write nothing.
 };
@@ -363,8 +388,7 @@ Task<> post_records(const Call& call, std::string table_name) {
   for (const format::InputOption& option : format::input_options()) known.push_back(option.name);
   request.allow_parameters(known);
   const partition::TablePtr table = co_await find_table(call, std::move(table_name));
-  const std::optional<Syntax> syntax = syntax_of(request);
-  if (!syntax) {
+  if (!syntax_of(request)) {
     co_return co_await respond_with(
         call.connection,
         Error(sqlstate::kUnsupported,
@@ -373,14 +397,13 @@ Task<> post_records(const Call& call, std::string table_name) {
         {.status = 415});
   }
 
-  format::ReadOptions options = read_options_of(request, *table);
-  options.syntax = *syntax;
-  options.keep_invalid = request.chooses("on_error", "error", "aside");
-  options.make_spool_file = spool_files_of(call.services.queries);
+  format::ReadOptions options = read_options_of(call, *table);
   const feed::Progress progress = progress_of(request, options.values);
   const bool resends = request.chooses("resend", "false", "true");
   if (resends) feed::check_resend(progress);
-  RecordsCall records(call, table, options, resends ? feed::Purpose::kResend : feed::Purpose::kDeliver);
+  // A request that waits for room must not keep a copy of the columns.
+  RecordsCall records(call, table, std::exchange(options, {}),
+                      resends ? feed::Purpose::kResend : feed::Purpose::kDeliver);
   co_await records.run(progress);
 }
 

@@ -234,8 +234,8 @@ class SqlCall {
       while (batch->rows > 0) {
         const size_t count = rows_to_encode(call_.services.runtime, *batch, given);
         if (std::exchange(given, given + count) > 0) body_.out().append(",");
-        co_await encode_rows(call_.services.runtime, execution, writer, batch->slice(0, count), body_.out(),
-                             ",");
+        const std::shared_ptr<void> room = co_await encode_rows(call_.services.runtime, execution, writer,
+                                                                batch->slice(0, count), body_.out(), ",");
         batch = batch->slice(count, batch->rows);
         co_await body_.send_if_large();
       }

@@ -86,11 +86,12 @@ Task<> Runner::send_rows(Portal& portal, size_t rows_max) {
       portal.memory_of_rows = session_.memory().hold_unread(portal.unsent.memory_bytes());
     const size_t count = std::min(rows_max, rows_to_encode(runtime_, portal.unsent, portal.rows_sent));
     const size_t written_at = out.size();
+    std::shared_ptr<void> room;
     portal.ended = count == 0;
     if (portal.ended) {
       encoder->write_end(out);
     } else {
-      co_await encode_rows(runtime_, execution, encoder, portal.take(count), out);
+      room = co_await encode_rows(runtime_, execution, encoder, portal.take(count), out);
       rows_max -= count;
     }
     if (first) encoder->join_binary_header(out, written_at);
@@ -137,6 +138,7 @@ Task<> Runner::receive_rows(Execution& copy) {
       [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); },
       [&] { return copy.note_wait(); });
   if (given.is_wide) stream.take_turns([&] { return copy.take_turn(); });
+  if (session_.show("millrace.feed").empty()) stream.give_way();
   // It may wait long, for the client or for memory.
   const auto next = [&] { return guarded(query::within(runtime_, copy.deadline(), stream.next())); };
   while (std::optional<format::Records> records = co_await next()) {

@@ -3,6 +3,7 @@
 #include "base/finalized.h"
 #include "base/stoppable.h"
 #include "window/definition/marks.h"
+#include "window/merging/assembly_room.h"
 #include "window/merging/slow_view.h"
 #include "window/panes/one_window.h"
 #include "window/panes/sweep.h"
@@ -204,6 +205,8 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
   };
   const std::shared_ptr<Track> track = track_for(*holding.panes->set, all);
   while (const auto first = first_with_records(*holding.panes, windows, {through + 1us, closed + 1us})) {
+    const std::shared_ptr<void> room =
+        co_await reserve_assembly(context_, assembly_bytes(*holding.panes, all));
     const std::vector<const Served*> waiting = those_before(first->end);
     const Timestamp last = waiting.size() == those_before(closed).size() ? closed : first->end;
     const auto assemble = [track, holding, panes = holding.panes, windows,

@@ -8,6 +8,7 @@
 #include "window/definition/marks.h"
 #include "window/definition/milestone.h"
 #include "window/definition/variants.h"
+#include "window/merging/assembly_room.h"
 #include "window/panes/sweep.h"
 #include "window/source/survey.h"
 
@@ -17,9 +18,6 @@ namespace {
 // A refresh then does without the partitions that have no leader. Other rounds wait for them.
 constexpr Duration kRefreshPatience = 3s;
 constexpr Duration kSealPatience = 24h;
-// What a group takes while a window is assembled, beside its sums: if it gives a row, and if it seldom does.
-constexpr size_t kRowBytes = 88;
-constexpr size_t kTestedRowBytes = 16;
 // An idle table is polled for its first records, unless that costs the leaders this many sets each time.
 constexpr size_t kPolledSetsMax = 100;
 // Between a busy table's revisions while a node is short of processors. With the wait for a slice,
@@ -29,13 +27,6 @@ constexpr Duration kConfirmationPause = 500ms;
 // A set that has merged its part of a seal waits this long for the others, so that they mostly share the
 // next.
 constexpr Duration kMergingPatience = 1s;
-
-// About what it takes to assemble a window of these views.
-size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
-  const bool gives_all =
-      std::ranges::any_of(views, [](const Served& one) { return !one.binding->view->having; });
-  return panes.keys.rows * (panes.set->cell_bytes + (gives_all ? kRowBytes : kTestedRowBytes));
-}
 
 bool is_for_finals(Edit::Kind kind) { return kind == Edit::Kind::kSeal || kind == Edit::Kind::kSlice; }
 

@@ -1,6 +1,7 @@
 #include "window/subscribe/shared_pages.h"
 
 #include "base/bugs.h"
+#include "base/memory_gate.h"
 
 namespace millrace::window {
 
@@ -37,6 +38,9 @@ Task<std::optional<SharedPages::Part>> SharedPages::part_from(size_t row) {
 Task<> SharedPages::read() {
   size_t bytes = 0;
   try {
+    std::shared_ptr<void> turn;
+    if (is_near_memory_limit(context_.runtime))
+      turn = co_await wait_for_memory(context_.runtime, BulkWork::kPages);
     if (needs_spooling(context_, *view_, *window_version_))
       window_version_ = co_await PageReader(context_, view_, window_version_, priority_).spooled();
     PageReader reader(context_, view_, window_version_, priority_);

@@ -1,5 +1,6 @@
 #include "query/exec/core/admission.h"
 
+#include "base/refusable.h"
 #include "base/stoppable.h"
 
 namespace millrace::query {
@@ -51,7 +52,8 @@ Task<Admission::Turn> Admission::enter_within_limit(std::string user, size_t que
 Task<Duration> Admission::run_job(MemoryPtr query, std::function<void()> work) {
   JobQueue& queue = query->time_taken < kCheapTime ? cheap_jobs_ : dear_jobs_;
   const auto turn = co_await queue.enter(query->allowance().user, query->time_taken);
-  auto job = [work = std::move(work), usage = query->usage()] {
+  auto job = [work = std::move(work), usage = query->usage(), held_bytes = query->used_bytes(),
+              gives_way = query->gives_way] {
     const Duration before = processor_time();
     const auto count = [&] {
       const Duration spent = processor_time() - before;
@@ -59,7 +61,7 @@ Task<Duration> Admission::run_job(MemoryPtr query, std::function<void()> work) {
       return spent;
     };
     try {
-      work();
+      gives_way ? Refusable::run(held_bytes, work) : work();
     } catch (...) {
       count();  // A job that is stopped may have been the longest.
       throw;

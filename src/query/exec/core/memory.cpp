@@ -1,6 +1,8 @@
 #include "query/exec/core/memory.h"
 
 #include "base/error.h"
+#include "base/memory_gate.h"
+#include "base/refusable.h"
 
 namespace millrace::query {
 namespace {
@@ -13,6 +15,12 @@ constexpr size_t kTinyShare = 1024;
 constexpr size_t kOperatorShareMin = 128;
 constexpr size_t kBatchBytesMin = 16 << 10;
 constexpr size_t kColumnBytesMin = 1 << 10;
+
+// The budget is charged for all that a process uses beyond another 15%.
+bool is_nearly_spent(const MemoryBudget& budget) {
+  return budget.used_bytes() + budget.limit_bytes() / 100 * 15 >=
+         MemoryMarks(budget.limit_bytes()).near_bytes;
+}
 
 }  // namespace
 
@@ -27,13 +35,20 @@ QueryMemory::QueryMemory(std::shared_ptr<QueryPool> pool, const Allowance& asked
                          std::shared_ptr<Usage> usage)
     : pool_(std::move(pool)), allowance_(asked), usage_(std::move(usage)) {
   ++pool_->queries;
+  Refusable::add_requests(1);
   allowance_.memory_bytes = std::min(asked.memory_bytes, pool_->budget.queries_bytes_max() / 4 * 3);
   allowance_.work_bytes = std::min(asked.work_bytes, allowance_.memory_bytes / 3);
 }
 
+QueryMemory::~QueryMemory() {
+  --pool_->queries;
+  Refusable::add_requests(-1);
+}
+
 bool QueryMemory::is_crowded_by(size_t bytes) const {
-  const bool is_tight =
-      used_bytes_ > limit_bytes() / 5 * 2 || pool_->used_bytes > pool_->budget.queries_bytes_max() / 5 * 2;
+  const bool is_tight = used_bytes_ > limit_bytes() / 5 * 2 ||
+                        pool_->used_bytes > pool_->budget.queries_bytes_max() / 5 * 2 ||
+                        is_nearly_spent(pool_->budget);
   return allowance_.may_spill &&
          (bytes > work_bytes() || (is_tight && bytes > limit_bytes() / kOperatorShareMin));
 }

@@ -44,7 +44,7 @@ class QueryMemory {
  public:
   QueryMemory(std::shared_ptr<QueryPool> pool, const Allowance& asked,
               std::shared_ptr<Usage> usage = std::make_shared<Usage>());
-  ~QueryMemory() { --pool_->queries; }
+  ~QueryMemory();
 
   const Allowance& allowance() const { return allowance_; }
   const std::shared_ptr<Usage>& usage() const { return usage_; }
@@ -53,6 +53,7 @@ class QueryMemory {
   // How much of its pages stay in memory.
   size_t page_bytes_max() const { return std::min(size_t{64} << 20, work_bytes() / 2); }
   size_t batch_bytes_max(size_t columns) const { return pool_->batch_bytes_max(columns); }
+  size_t used_bytes() const { return used_bytes_; }
   size_t peak_bytes() const { return peak_bytes_; }
   uint64_t spilled_bytes() const { return spilled_bytes_; }
 
@@ -62,6 +63,9 @@ class QueryMemory {
   bool has_room_for_page(size_t bytes) const;
 
   Duration time_taken{};  // By its jobs on this node. Only for the loop.
+  // Whether a node near its limit may make it wait, or stop it. Not if that would leave a statement half
+  // done.
+  bool gives_way = true;
 
  private:
   friend class Holding;
