@@ -30,6 +30,8 @@ PHASES = {
     "sent": "They have made the last of their JSON",
     "read_again": "They have read the last that was not passed on to them",
 }
+# These steps are also done for updates and new subscribers, so each counts only until the next is done.
+ENDED_BY = {"answered": "merged", "gathered": "merged", "combined": "sent"}
 
 
 def sample(pid: int) -> None:
@@ -55,6 +57,8 @@ class Machine:
     name: str
     slowness: float = 0
     samples: list[list[float]] = field(default_factory=list)
+    # Each step that it finished: when, which, for which window edge, and how long it had taken.
+    steps: list[tuple[float, str, float, float]] = field(default_factory=list)
     # By step and window edge: when the machine last finished that step, and how long it had taken.
     done: dict[str, dict[float, tuple[float, float]]] = field(
         default_factory=lambda: collections.defaultdict(dict))
@@ -73,10 +77,18 @@ def read_machine(folder: Path) -> Machine:
     machine = Machine(folder.name, float(slowness), [list(map(float, line.split())) for line in samples])
     for stamp, step, through, took in MILESTONE.findall((folder / "node.log").read_text(errors="replace")):
         at = datetime.fromisoformat(stamp + "+00:00").timestamp()
-        machine.done[step][int(through) / 1e6] = (at, int(took) / 1e6)
+        machine.steps.append((at, step, int(through) / 1e6, int(took) / 1e6))
         if step == "merged":
-            machine.done["pulled"][int(through) / 1e6] = (at - int(took) / 1e6, 0)
+            machine.steps.append((at - int(took) / 1e6, "pulled", int(through) / 1e6, 0))
     return machine
+
+
+def note_finishes(machines: list[Machine]) -> None:
+    last = {(step, edge): at for at, step, edge, _ in sorted(step for m in machines for step in m.steps)}
+    for machine in machines:
+        for at, step, edge, took in machine.steps:
+            if at <= last.get((ENDED_BY.get(step, step), edge), at):
+                machine.done[step][edge] = (at, took)
 
 
 def closing_times(machines: list[Machine], begin: float, end: float) -> dict[float, float]:
@@ -139,6 +151,7 @@ def print_stragglers(machines: list[Machine], closed: dict[float, float], span: 
 
 def table(folders: list[Path], begin: float, end: float, every: int) -> None:
     machines = [read_machine(folder) for folder in folders]
+    note_finishes(machines)
     closed = {edge: at for edge, at in closing_times(machines, begin, end).items() if edge % every == 0}
     print_phases(machines, closed)
     spans = [(at, at_share(done, 0.9)) for edge, at in closed.items()
