@@ -101,6 +101,8 @@ Why `hub`'s finals went from 266 to 320 ms at p99 was not found. A run times onl
 
 No stage has a function of more than about 35 ns left, and most of each is waiting for memory. The larger gains are in doing less:
 
-1. **Each change was scanned 2.9 times** on 872ca93f, since shards, savers and readers asked at different cuts.
+1. **Each change is scanned about three times,** if 8.6% of the records are late, corrected or stragglers. We took that for shards at different cuts, but it stayed so once they kept to the same ones.
+   A log of every scan, with 2M meters on de226261, showed sets that are out of step. Of 2.5M rows that were scanned for mergers, 1.75M were for only one or two sets, and most of those in rounds at the priority of revisions.
+   Such a scan also nets its rows again, even if the same ones were netted 30 ms before. Keeping sets in step might save 100 ns, and was not tried.
 2. **A restatement touches nearly every group in every stretch,** so comparing it costs as much as all windows twice over.
 3. **A search wakes with cold caches for a few keys.** Its two key columns take 2 µs warm, and the whole takes 17 µs in a node.
