@@ -6,7 +6,7 @@
 This entry is about the workers, which take three fifths of `hub` and a third of `grid`. **The changes here do not reach either aim by themselves.**
 
 All figures are ns for each saved record, from profiles at 499 Hz on a 32-core EPYC that others kept at a load of 60 to 120. That makes whatever waits for memory dearer than on an idle host.
-So two programs always ran at the same time on the same four cores, except at full size. Differences under a tenth of a stage are noise. Every run's answers were right.
+So two programs always ran at the same time on the same four cores, except at full size. Differences under a tenth of a stage are noise. Every timed run's answers were right.
 
 ## Where the time goes
 
@@ -102,7 +102,7 @@ Why `hub`'s finals went from 266 to 320 ms at p99 was not found. A run times onl
 No stage has a function of more than about 35 ns left, and most of each is waiting for memory. The larger gains are in doing less:
 
 1. **Each change is scanned about three times,** if 8.6% of the records are late, corrected or stragglers. We took that for shards at different cuts, but it stayed so once they kept to the same ones.
-   A log of every scan, with 2M meters on de226261, showed sets that are out of step. Of 2.5M rows that were scanned for mergers, 1.75M were for only one or two sets, and most of those in rounds at the priority of revisions.
+   A log of every scan, with 2M meters on de226261 in a run that was ended before its check, showed sets that are out of step. Of 2.5M rows that were scanned for mergers, 1.75M were for only one or two sets, and most of those in rounds at the priority of revisions.
    Such a scan also nets its rows again, even if the same ones were netted 30 ms before. Keeping sets in step might save 100 ns, and was not tried.
 2. **A restatement touches nearly every group in every stretch,** so comparing it costs as much as all windows twice over.
 3. **A search wakes with cold caches for a few keys.** Its two key columns take 2 µs warm, and the whole takes 17 µs in a node.
