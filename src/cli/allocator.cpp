@@ -41,8 +41,9 @@ constexpr int kInLoopArena = 1 << 20;  // MALLOCX_ARENA(0), where every thread b
 // allocated and not touched yet.
 constexpr size_t kUnseenBytesMax = 128 << 20;
 constexpr size_t kLookEveryBytesMin = 1 << 20;
-// A request with less than this part of a full node is not what has filled it.
+// A request with less than this part of a full node, or so many bytes, is not what has filled it.
 constexpr size_t kSmallRequestShare = 128;
+constexpr size_t kSmallRequestBytes = 2 << 20;
 
 std::atomic<bool> memory_is_tight = false;
 // Beyond this the process does not grow while the allocator has free pages.
@@ -132,7 +133,7 @@ void purge_from(size_t bytes_max) {
       return std::max(kLookEveryBytesMin, (bytes_max - needed) / 64);
     purge_from(bytes_max - std::min(coming, bytes_max));
   } while (Refusable::make_room(static_cast<int64_t>(full_bytes - resident_bytes()),
-                                full_bytes / kSmallRequestShare, may_throw));
+                                std::max(full_bytes / kSmallRequestShare, kSmallRequestBytes), may_throw));
   return kLookEveryBytesMin;
 }
 

@@ -42,6 +42,13 @@ Environment environment_of(const SessionState& session) {
                       date_order_in(session.settings.show("DateStyle")), session.statement_began - now}};
 }
 
+bool works_on_rows(const Statement& statement) {
+  constexpr std::array kWithRows = {PG_QUERY__NODE__NODE_SELECT_STMT, PG_QUERY__NODE__NODE_INSERT_STMT,
+                                    PG_QUERY__NODE__NODE_UPDATE_STMT, PG_QUERY__NODE__NODE_DELETE_STMT,
+                                    PG_QUERY__NODE__NODE_COPY_STMT};
+  return std::ranges::count(kWithRows, statement.tree().node_case) > 0;
+}
+
 Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment given, Statement statement) {
   session.check_login();
   co_await session.show_catalog_to(given);
@@ -49,11 +56,13 @@ Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment giv
   const bool is_long = statement.text().size() * runs > kShortStatementBytes ||
                        !given.array_parameters.empty() || !given.catalog->plain_views.empty();
   auto work = [statement = std::move(statement), given = std::move(given)] {
-    return Refusable::run(statement.memory_bytes(), [&] {
+    const auto bind_it = [&] {
       const auto bound = std::make_shared<Bound>(statement, Binder{given});
       bound->command = bind_command(bound->binder, bound->statement);
       return bound;
-    });
+    };
+    // A definition may be what frees a full node.
+    return works_on_rows(statement) ? Refusable::run(statement.memory_bytes(), bind_it) : bind_it();
   };
   Runtime& runtime = session.engine.runtime();
   if (is_long) co_return co_await offload_stoppable(runtime, Priority::kIntake, std::move(work));
@@ -326,11 +335,7 @@ Task<ExecutionPtr> run_by_latest_limits(SessionState& session, Command& command)
 
 // The most columns that its batches can have. A statement that only defines something has no batches.
 size_t width_of(const Bound& bound) {
-  const Node& node = bound.statement.tree();
-  constexpr std::array kWithRows = {PG_QUERY__NODE__NODE_SELECT_STMT, PG_QUERY__NODE__NODE_INSERT_STMT,
-                                    PG_QUERY__NODE__NODE_UPDATE_STMT, PG_QUERY__NODE__NODE_DELETE_STMT,
-                                    PG_QUERY__NODE__NODE_COPY_STMT};
-  if (std::ranges::count(kWithRows, node.node_case) == 0) return 0;
+  if (!works_on_rows(bound.statement)) return 0;
   const Environment& environment = bound.binder.environment;
   size_t width = bound.command.columns ? bound.command.columns->size() : 0;
   for (const uint32_t id : std::views::keys(environment.rights_used)) {

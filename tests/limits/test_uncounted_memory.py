@@ -120,7 +120,7 @@ def test_the_largest_requests_fail_before_the_node_passes_its_limit(small: Clust
                 assert reply.json()["saved"] == 1
 
     within_memory(small.nodes, crowd_and_feed)
-    eventually(lambda: small[0].metric("millrace_memory_in_use_bytes") < 200 << 20)
+    eventually(lambda: small[0].metric("millrace_memory_in_use_bytes") < 224 << 20)
     assert small[0].sql("SELECT count(*) FROM t") == [(20,)]
 
 
