@@ -25,7 +25,7 @@ The deadline for finals was only measured in these runs, so that the later check
 | The latest final | 21 s | 8.7 s |
 | Seeds that scanned too often | 1 | 2 |
 
-All three that scanned too often change dimensions, and the bound then did not depend on the number of views. It does now: see below. So **the present bound on scans has not been seen to fail,** and what caught the disagreements is their own counter. A storm needs hundreds of views and a long lag together, which few seeds have.
+All three that scanned too often change dimensions, and the bound then did not depend on the number of views. It does now: see below. So the present bound was not seen to fail on the old code, and what catches the disagreements is their own counter. A storm needs hundreds of views and a long lag together, which few seeds have.
 
 The uneven nodes also found [sim-52](bugs/sim-52-handover-to-a-distant-node-repeats.md).
 
@@ -54,4 +54,6 @@ A check of backups was wrong by itself: the 60 s after the healing included the 
 
 ## Planted bugs
 
-Six were run against the checks that [had changed](checks-changed-with-five-kinds.md), before the seeds here were added, and each was caught: `pass-a-write-in-silence` by seed 36, `tell-no-retired-change` by 43, `delete-before-changes-are-sent` by 58, and `note-no-change`, `keep-panes-after-a-restatement` and `resume-at-the-newest-final` by seed 0.
+Two are new. Of the first 18 steady seeds, 3 catch `name-no-cut` by the counter of disputes, and 4 catch `scan-for-each-change` by the bound on scans.
+
+Six others were run against the checks that [had changed](checks-changed-with-five-kinds.md), before the seeds here were added, and each was caught: `pass-a-write-in-silence` by seed 36, `tell-no-retired-change` by 43, `delete-before-changes-are-sent` by 58, and `note-no-change`, `keep-panes-after-a-restatement` and `resume-at-the-newest-final` by seed 0.
