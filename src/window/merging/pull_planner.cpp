@@ -200,6 +200,7 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
   progress.wholly_restated = progress.owed.empty() ? progress.changes.restated : 0;
   progress.may_be_thinned = sealed.state.thinned_before != kBeginningOfTime;
   progress.promised.reset();
+  progress.open_read_under = kBeginningOfTime;
   progress.sealable.reset();
   progress.moved = {};
   progress.stamp = {};

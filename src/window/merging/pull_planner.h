@@ -328,6 +328,9 @@ class PullPlanner {
     Timestamp asked_through() const { return is_reading() ? reading.back().end : open.end(); }
     // Where the open panes begin that no update is under way for.
     Timestamp undisturbed_from() const { return updating ? updating_through : sealed_through; }
+    void note_open_answer(const PanesFound& found) {
+      if (found.changes.seal < kEndOfTime) open_read_under = found.changes.seal;
+    }
     // Asks for nothing yet.
     Pull::Set empty_request() const;
     // An edit that changes nothing yet.
@@ -365,7 +368,9 @@ class PullPlanner {
     ReaderRounds confirmations;
     std::optional<Promised> promised;
     bool goes_in_steps = false;
-    bool lags = false;                       // A set that shares its rounds is past its next seal.
+    Timestamp open_read_under =
+        kBeginningOfTime;  // The leaders' seal, as of their last answer for open panes alone.
+    bool lags = false;     // Its open panes, or a set that shares its rounds, may be past its next seal.
     std::optional<Instant> held_back_since;  // The leaders have confirmed no round of it since then.
     Instant held_back_at;
     Instant restates_from;              // Until then, a restatement alone is no reason for a round.

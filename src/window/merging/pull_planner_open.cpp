@@ -200,6 +200,7 @@ std::optional<Edit> PullPlanner::absorb_slice(Progress& progress, const Round& r
   if (slice.end < read_mark(moment)) progress.stretches.note_reply(slice, found, pulled.partitions);
   progress.has_large_answers |= is_short && tuning_.is_large(cells_in(found.panes));
   progress.slice_at = moment.now;
+  progress.note_open_answer(found);
   progress.reading.erase(progress.reading.begin());
   Edit edit = progress.edit(Edit::Kind::kSlice);
   edit.added = std::move(found.panes);
@@ -240,6 +241,7 @@ std::optional<Edit> PullPlanner::absorb_stragglers(Progress& progress, const Rou
                                                    const Moment& moment) {
   time.begin = std::max(time.begin, progress.undisturbed_from());
   if (is_empty(time) || found.is_too_much || found.open.partitions != pulled.partitions) return std::nullopt;
+  progress.note_open_answer(found);
   leave_out({.end = time.begin}, found);
   TimeRange dropped = OpenTime::kNothing;
   if (const Timestamp unknown = found.open.unknown_from; unknown < time.end) {

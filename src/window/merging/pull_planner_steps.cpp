@@ -2,6 +2,7 @@
 // seal or restatement to the next, and no round takes them past one.
 #include "base/finalized.h"
 #include "window/merging/pull_planner.h"
+#include "window/source/named_cuts.h"
 
 namespace millrace::window {
 namespace {
@@ -16,11 +17,6 @@ constexpr Duration kRestWhenHeldBack = 20ms;
 // A reader that still waited would have asked for another round by then.
 constexpr Duration kReaderGoneAfter = 3s;
 
-// The first time after `time` that a set can be sealed to.
-Timestamp next_seal(const PaneSet& set, Timestamp time) {
-  return std::min(set.between_edges(time).end, floor_to(time, kLivePaneMax) + kLivePaneMax);
-}
-
 }  // namespace
 
 // Without the clock, a set might never hear of the cut that another shard has had pinned.
@@ -34,7 +30,7 @@ void PullPlanner::choose_steps(std::span<Progress* const> sets, const Moment& mo
     if (progress->goes_in_steps) sealed = std::max(sealed, progress->sealed_through);
   }
   for (Progress* const progress : sets) {
-    const Timestamp sealed = furthest[progress->is_large() ? 1 : 0];
+    const Timestamp sealed = std::max(furthest[progress->is_large() ? 1 : 0], progress->open_read_under);
     progress->lags = progress->goes_in_steps && progress->sealed_through < sealed &&
                      next_seal(*progress->set, progress->sealed_through) <= sealed;
   }
@@ -60,14 +56,20 @@ std::optional<CutLimit> PullPlanner::limit_of(Round::Kind kind, const Pull& pull
   for (const Pull::Set& asked : pull.sets) {
     const Progress& progress = sets_.at(asked.set->id);
     if (!progress.goes_in_steps) return std::nullopt;
-    limit.held_restated = std::max(limit.held_restated, progress.changes.restated);
-    // What is read again belongs to the cut that the panes stand at.
-    seals |= kind == Round::Kind::kSeal && (asked.range.end > asked.held.range.end || !progress.owed.empty());
+    // A slice says which restatement it has. It must only not bring back what has been purged.
+    const ChangesHeld& held = progress.changes;
+    limit.held_restated =
+        std::max(limit.held_restated, kind == Round::Kind::kSlice ? held.purged : held.restated);
+    // What is read again belongs to the cut that the panes stand at. That is of no use if its leaders had
+    // different versions of a dimension.
+    const bool rereads = !progress.owed.empty();
+    seals |= kind == Round::Kind::kSeal &&
+             (asked.range.end > asked.held.range.end || (rereads && !progress.stamp.has_several_versions()));
     const Timestamp first = kind == Round::Kind::kSlice        ? asked.open->slice.begin
                             : kind == Round::Kind::kStragglers ? asked.open->held_time().begin
                                                                : progress.sealed_through;
     limit.seal = std::min(limit.seal, next_seal(*progress.set, first));
-    if (progress.updating.round == last_round_)
+    if (progress.updating.round == last_round_ && !rereads)
       limit.restated_after = std::min(limit.restated_after, progress.changes.restated);
   }
   // No final waits for a restatement.

@@ -67,7 +67,7 @@ Task<PullPanes::Reply> PaneSource::answer(PullPanes request, std::vector<KnownSe
     const auto answer_from = [&](std::vector<Snapshot> some) -> Task<> {
       const auto latest = std::make_shared<RecentSnapshots::Taken>(terms.table, terms.level, next_id,
                                                                    asked_at, std::move(some));
-      const RecentSnapshots::SharedTaken taken = choose(request, meeting.get(), latest, reply);
+      const RecentSnapshots::SharedTaken taken = choose(request, sets, meeting.get(), latest, reply);
       Answered answered;
       try {
         answered = co_await answer_merger(context_, scans_, other_shards_, request, sets, *taken);
@@ -95,24 +95,24 @@ Task<PullPanes::Reply> PaneSource::answer(PullPanes request, std::vector<KnownSe
   co_return reply;
 }
 
-RecentSnapshots::SharedTaken PaneSource::choose(const PullPanes& request, RecentSnapshots::Meeting* meeting,
+RecentSnapshots::SharedTaken PaneSource::choose(const PullPanes& request, std::span<const KnownSet> sets,
+                                                RecentSnapshots::Meeting* meeting,
                                                 const RecentSnapshots::SharedTaken& latest,
                                                 PullPanes::Reply& reply) {
   const PullTerms& terms = request.terms;
   RecentSnapshots::SharedTaken usual =
       snapshots_.choose(request, meeting, latest, newest_base(scans_, request, *latest->origin).get());
   if (!terms.limit || !is_finalized()) return usual;
-  const RecentSnapshots::Taken& newest = terms.level.confirmed ? *usual : *latest;
-  NamedCuts::Found found = cuts_.find(request, usual->views, newest.views, newest.next_id, newest.at);
+  NamedCuts::Views found = cuts_.find(request, sets, *usual, terms.level.confirmed ? *usual : *latest);
   reply.restated = std::min(reply.restated, found.restated);
   if (cut_of(found.views) == usual->origin->cut) return usual;
   partition::ReadLevel level = terms.level;
   reply.is_held_back |= std::exchange(level.confirmed, false);
-  level.restated = std::min(level.restated, found.restated);
-  return snapshots_.keep(std::make_shared<RecentSnapshots::Taken>(
-                             terms.table, std::move(level), std::min(found.next_id, newest.next_id),
-                             std::min(found.taken_at, newest.at), std::move(found.views)),
-                         terms.shard);
+  level.restated = found.restated;
+  return snapshots_.keep(
+      std::make_shared<RecentSnapshots::Taken>(terms.table, std::move(level), found.next_id, found.taken_at,
+                                               std::move(found.views)),
+      terms.shard);
 }
 
 Task<std::optional<partition::TableId>> PaneSource::await_dimensions(partition::TableId table,

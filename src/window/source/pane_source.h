@@ -32,7 +32,8 @@ class PaneSource {
   };
 
   Task<std::vector<partition::Snapshot>> read(const PullPanes& request, PullPanes::Reply& reply) const;
-  RecentSnapshots::SharedTaken choose(const PullPanes& request, RecentSnapshots::Meeting* meeting,
+  RecentSnapshots::SharedTaken choose(const PullPanes& request, std::span<const KnownSet> sets,
+                                      RecentSnapshots::Meeting* meeting,
                                       const RecentSnapshots::SharedTaken& latest, PullPanes::Reply& reply);
   Task<> answer_reader(const PullPanes& request, std::span<const KnownSet> sets,
                        std::vector<partition::Snapshot> views, PullPanes::Reply& reply);

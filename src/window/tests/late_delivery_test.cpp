@@ -70,6 +70,83 @@ TEST_P(LaggingShard, CostsNoScan) {
 
 INSTANTIATE_TEST_SUITE_P(AndAnotherMergerDies, LaggingShard, testing::Bool());
 
+// Records of a busy table keep moving between districts, before and behind the watermark.
+class LaggingShardAmidMoves : public LateDelivery {
+ protected:
+  static constexpr int kMeters = 200;
+  static constexpr Duration kLateness = 20s;
+
+  void SetUp() override {
+    costs = {.cores = 2, .counted = {{"stolen_seconds", 1s}}};
+    partition_count = 1;  // So that a merger can be slow while no leader is.
+    view_tuning.busy_slice_records = kMeters;
+    view_tuning.snapshots_kept_for = 100ms;  // So that only what is pinned lasts.
+    form(6, 1, {.allowed_lateness = std::nullopt});
+    create({.window = {30s, kSlide}, .keys = {"district"}});
+    or_throw(world->run(catalog->change(catalog::AddShards{table->id, 4})));
+    write({}, fed_through - kLateness);
+    world->run_for(3s);
+    for (const ShardStatus& shard : shards()) {
+      if (!table->is_held_by(shard.merger, 0)) slow = shard.merger;
+    }
+    ASSERT_FALSE(slow.empty());
+    const bool is_first = nodes[0].machine->address() == slow;
+    subscribe(is_first ? 1 : 0, {.views = {views[0].def}, .emit = Emit::kFinal});
+    feed_and_move(40s);
+  }
+
+  void feed_and_move(Duration duration) {
+    for (const Timestamp end = fed_through + duration; fed_through < end; fed_through += 1s) {
+      world->run_for(std::max<Duration>(fed_through + 1s - world->wall_time(), 0us));
+      std::vector<Record> some;
+      some.reserve(kMeters);
+      for (int32_t meter = 0; meter < kMeters; ++meter)
+        some.push_back({meter, fed_through + meter * 1ms, meter % 16});
+      write(some, fed_through + 1s - kLateness);
+      for (int moves = 0; moves < 4; ++moves) {
+        const size_t place =
+            records.size() - 1 - world->random().below(std::min<size_t>(records.size(), 30 * kMeters));
+        Record moved = records[place];
+        moved.district = (moved.district + 1) % 16;
+        edit(place, moved);
+      }
+    }
+  }
+
+  Address slow;
+};
+
+TEST_F(LaggingShardAmidMoves, TakesTheSlicesAndCutsOfTheOthers) {
+  const int64_t scanned = metric("window_records_scanned_total");
+  const size_t saved = records.size();
+  world->machine(slow).runtime().metrics()["stolen_seconds"] += 48;
+  feed_and_move(45s);
+  EXPECT_LT(told[views[0].def->id].final_through, watermark() - 40s);
+  feed_and_move(30s);
+  EXPECT_GE(told[views[0].def->id].final_through, watermark() - 2 * kSlide);
+  EXPECT_LT(metric("window_records_scanned_total") - scanned, (records.size() - saved) * 11 / 10);
+  EXPECT_EQ(metric("window_finals_disputed_total"), 0);
+  EXPECT_EQ(metric("window_recomputations_total"), 0);
+  world->run_for(40s);
+  expect_finals(views[0]);
+}
+
+// The next leader has none of those cuts.
+TEST_F(LaggingShardAmidMoves, AgreesAtALaterCutOnceTheLeaderHasChanged) {
+  world->machine(slow).runtime().metrics()["stolen_seconds"] += 20;
+  feed_and_move(12s);
+  sim::Machine& leader = world->machine(router->leader(*table, 0));
+  leader.pause();
+  world->schedule(4s, [&leader] { leader.resume(); });
+  feed_and_move(25s);
+  EXPECT_GE(told[views[0].def->id].final_through, watermark() - 2 * kSlide);
+  EXPECT_GT(metric("window_finals_disputed_total"), 0);
+  EXPECT_EQ(metric("window_shard_disagreements_total"), 0);
+  EXPECT_EQ(metric("window_disputes_recomputed_total"), 0);
+  world->run_for(40s);
+  expect_finals(views[0]);
+}
+
 // Its own node has no room for the finals that it is behind by.
 TEST_F(LateDelivery, ASubscriberThatReadsSlowlyCostsNoScan) {
   form(4, 1, {}, size_t{24} << 20);
