@@ -1,5 +1,7 @@
 # Shards that agree
 
+[Named cuts](named-cuts.md) have since replaced the meetings for closed windows. The comparison remains.
+
 ## The problem
 
 A window is put together from one piece for each shard. Each merger pulled its own snapshot of every partition, so a record that [moved between groups](bugs/regroup-2-shards-halve-a-move.md) could be in two pieces, or in none.

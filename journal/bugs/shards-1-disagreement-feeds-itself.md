@@ -1,6 +1,6 @@
 # shards-1: on starved nodes, shards disagree and every view scans the table
 
-**This is open.** No answer was wrong in any run.
+**This has since been mended** by [named cuts](../named-cuts.md), as the same fault as [skew-2](skew-1-and-2-shards-agree-by-luck.md). The rest of this page is from before. No answer was wrong in any run.
 
 - **Found by** `bench hub` beside a compiler ([figures](../sums-of-stretches.md#shards-that-disagree)), and again by a second reader.
 - **How it shows.** Finals come tens of seconds late. `window_shard_disagreements_total` rises by thousands, and `window_records_scanned_total` by hundreds for each record.

@@ -424,9 +424,9 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
     const bool is_needed = needs_update(progress, next, moment);
     is_local &= !is_needed;
     if (is_needed) progress.refresh_at = moment.cadence.after(moment.now, kUpdateGap, kUpdateStep);
-    const bool updates =
-        is_needed && !progress.updating && (!progress.lags || progress.refreshes.is_wanted) &&
-        progress.sealed_through != kBeginningOfTime && is_in_step(progress.changes, moment.clock.marks);
+    const bool updates = is_needed && !progress.updating && !progress.lags &&
+                         progress.sealed_through != kBeginningOfTime &&
+                         is_in_step(progress.changes, moment.clock.marks);
     Pull::Set& asked = updates ? add_update(progress, progress.sealed_through, kEndOfTime, moment, pull)
                                : pull.sets.emplace_back(progress.empty_request());
     if (updates && next.revises) asked.held.stale = stale_again(progress);

@@ -81,7 +81,9 @@ std::optional<CutLimit> PullPlanner::limit_of(Round::Kind kind, const Pull& pull
 void PullPlanner::note_held_back(Progress& progress, const Round& round, const Pulled& pulled,
                                  const Moment& moment) {
   if (!round.pull.terms.level.confirmed) return;
-  if (!pulled.is_held_back) return progress.held_back_since.reset();
+  // Its own planner keeps a refresh from updating a set that lags.
+  const bool is_held_back = pulled.is_held_back || (round.kind == Round::Kind::kRefresh && progress.lags);
+  if (!is_held_back) return progress.held_back_since.reset();
   if (!progress.held_back_since || moment.now - progress.held_back_at > kReaderGoneAfter)
     progress.held_back_since = moment.now;
   progress.held_back_at = moment.now;
