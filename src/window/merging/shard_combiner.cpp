@@ -2,6 +2,7 @@
 
 #include "base/bugs.h"
 #include "base/exertion.h"
+#include "base/finalized.h"
 #include "base/stoppable.h"
 #include "base/unexpected.h"
 #include "window/definition/allowance.h"
@@ -114,6 +115,7 @@ void ShardCombiner::wake() {
 }
 
 Task<> ShardCombiner::run() {
+  size_t copied_bytes = 0;
   for (Instant tick_at;;) {
     if (!is_woken_) co_await woken_.wait_until(parts_.empty() ? context_.runtime.now() + 1h : tick_at);
     if (has_new_demand_) co_await sleep(context_.runtime, kDemandPause);
@@ -131,15 +133,17 @@ Task<> ShardCombiner::run() {
     if (context_.runtime.now() < tick_at) continue;
     tick_at = context_.runtime.now() + kTick;
     start_failed_anew();
-    // Only a merger of 0.5.1 sends finals to a copy that is full.
-    const bool drops_finals = charge_.is_excessive();
-    size_t bytes = 0;
+    // Only a merger of 0.5.1 sends finals to a copy that is full. Otherwise they do not give way to what is
+    // kept just in case, since each would have to be assembled again.
+    const bool drops_finals =
+        charge_.is_excessive() && (!is_finalized() || copied_bytes > context_.memory->room_bytes() / 2);
+    copied_bytes = 0;
     for (auto& [id, parts] : parts_) {
       parts.copies.trim(context_.runtime.now(), drops_finals ? 0 : kUnjoinedChangesBytesMax,
                         drops_finals ? kEndOfTime : kBeginningOfTime);
-      bytes += parts.copies.memory_bytes();
+      copied_bytes += parts.copies.memory_bytes();
     }
-    charge_.set(bytes);
+    charge_.set(copied_bytes);
   }
 }
 
