@@ -23,6 +23,12 @@ Timestamp open_from(const PanesWanted& wanted) {
                    is_empty(wanted.range) ? kEndOfTime : wanted.range.begin});
 }
 
+// Whether it seals nothing, and reads no stored record but for a tail.
+bool is_update(const PanesWanted& wanted) {
+  return wanted.open && is_empty(wanted.open->slice) && wanted.range.end == wanted.held.range.end &&
+         wanted.held.stale.empty();
+}
+
 // For each cut that the sets' first open panes stand at, the one of them that begins earliest. In that order.
 std::vector<const PanesWanted*> models_among(std::span<const PanesWanted> sets) {
   std::vector<const PanesWanted*> all;
@@ -143,16 +149,44 @@ std::vector<OtherShards::Guess> OtherShards::foresee_backlogs(const PullPanes& r
   return guesses;
 }
 
+// Asks for their deltas alone.
+PanesWanted OtherShards::sealed_panes_of(const Set& set) {
+  PanesWanted wanted{.range = {set.sealed.end, set.sealed.end}, .held = {set.sealed}, .open = OpenWanted()};
+  for (const auto& [partition, place] : set.sealed_at->cut) {
+    if (place.changes.count > 0) wanted.held.positions[partition] = place.changes;
+  }
+  return wanted;
+}
+
+// For a request that seals nothing. Sets that stand at one cut go on to the same one next, so it is guessed
+// only for those that stand where one of the request's does.
+std::optional<PanesWanted> OtherShards::update_of(Set& set, const PullPanes& request) {
+  if (!set.sealed_at) return std::nullopt;
+  PanesWanted wanted = sealed_panes_of(set);
+  const auto model = std::ranges::find_if(request.sets, [&](const PanesWanted& one) {
+    const auto is_alike = [&](const auto& place) {
+      const auto own = one.held.positions.find(place.first);
+      return (own == one.held.positions.end() ? 0 : own->second.count) == place.second.changes.count;
+    };
+    return one.open && !is_empty(one.held.range) && std::ranges::all_of(set.sealed_at->cut, is_alike);
+  });
+  if (model == request.sets.end()) return std::nullopt;
+  const bool has_open = !model->open->held.empty() && model_for(set, std::array{&*model}) != nullptr;
+  const uint32_t restated = request.terms.level.restated;
+  if (std::exchange(has_open ? set.refreshed_for : set.restated_for, restated) == restated)
+    return std::nullopt;
+  if (has_open) wanted.open->held = fitted(model->open->held, {set.sealed.end});
+  return wanted;
+}
+
 std::optional<PanesWanted> OtherShards::seal_of(const Set& set, const PullTerms& terms,
                                                 const PanesWanted& model) {
   const Timestamp from = set.sealed.end;
   const Timestamp mark = terms.level.sealed_through;
   const Timestamp seal = std::max(set.known.set->between_edges(mark).begin, floor_to(mark, kLivePaneMax));
   if (seal <= from || !set.sealed_at) return std::nullopt;
-  PanesWanted wanted{.range = {seal, seal}, .held = {set.sealed}, .open = OpenWanted()};
-  for (const auto& [partition, place] : set.sealed_at->cut) {
-    if (place.changes.count > 0) wanted.held.positions[partition] = place.changes;
-  }
+  PanesWanted wanted = sealed_panes_of(set);
+  wanted.range = {seal, seal};
   const bool leaves_rest = model.open->held_time().end <= model.range.end;
   wanted.open->held = fitted(model.open->held, {from, leaves_rest ? seal : kEndOfTime});
   if (!is_empty(model.range) || model.open->held.empty())
@@ -182,16 +216,21 @@ std::vector<OtherShards::Guess> OtherShards::foresee(const PullPanes& request,
   std::vector<Guess> guesses;
   if (table == tables_.end() || !is_live(terms)) return guesses;
   const std::vector<const PanesWanted*> models = models_among(request.sets);
-  if (models.empty()) return guesses;
-  const TimeRange slice = models[0]->open->slice;
+  const bool only_updates =
+      terms.limit && !terms.is_for_stragglers && std::ranges::all_of(request.sets, is_update);
+  if (models.empty() && !only_updates) return guesses;
+  const TimeRange slice = only_updates ? TimeRange{kEndOfTime, kEndOfTime} : models[0]->open->slice;
+  const Timestamp from = only_updates ? request.sets[0].held.range.end : open_from(*models[0]);
   for (auto& [id, set] : table->second) {
     if (set.shards.contains(terms.shard.index) || now - set.asked_at > kLiveFor ||
         set.known.set->joined != joined || context.tuning.is_large(set.known.compiled_set->recent_cells) ||
-        set.sealed.end < open_from(*models[0]) - 2 * kLagMax)
+        set.sealed.end < from - 2 * kLagMax)
       continue;
     std::optional<PanesWanted> wanted;
     const TimeRange none{set.sealed.end, set.sealed.end};
-    if (!is_empty(slice)) {
+    if (only_updates) {
+      wanted = update_of(set, request);
+    } else if (!is_empty(slice)) {
       // Even if it has had the slice. What makes one shard ask again mostly makes many.
       if (none.end < slice.end && set.read_through >= slice.begin - kLagMax)
         wanted = {.range = none, .held = {none}, .open = OpenWanted{.slice = slice}};

@@ -44,6 +44,9 @@ class OtherShards {
     Timestamp updated_for =
         kBeginningOfTime;                   // The seal of the last round of deltas that was asked or guessed.
     std::shared_ptr<const Origin> open_at;  // Where its first open panes stand, if a delta has brought them.
+    // The restatements of the last such rounds that sealed nothing: of the sealed panes, and of all.
+    uint32_t restated_for = 0;
+    uint32_t refreshed_for = 0;
     TimeRange sealed{kBeginningOfTime, kBeginningOfTime};
     std::shared_ptr<const Origin> sealed_at;
   };
@@ -59,6 +62,8 @@ class OtherShards {
   std::vector<Guess> foresee_backlogs(const PullPanes& request, const std::set<partition::TableId>& joined,
                                       const Context& context) const;
   static const PanesWanted* model_for(const Set& set, std::span<const PanesWanted* const> models);
+  static PanesWanted sealed_panes_of(const Set& set);
+  static std::optional<PanesWanted> update_of(Set& set, const PullPanes& request);
   static std::optional<PanesWanted> seal_of(const Set& set, const PullTerms& terms, const PanesWanted& model);
 
   std::map<partition::TableId, std::map<PaneSetId, Set>> tables_;

@@ -163,6 +163,29 @@ INSTANTIATE_TEST_SUITE_P(Slowness, SlowMachine, testing::Values(1, 2, 3, 4));
 // With 16 nodes, each of these sets lives on one shard.
 class ScatteredSets : public SlowMachine {};
 
+TEST_F(ScatteredSets, ShareTheScansOfTheirRestatements) {
+  view_tuning.busy_slice_records /= 1000;
+  form(16, 1, {.allowed_lateness = std::nullopt});
+  for (const char* key : {"meter", "district", "tariff"}) {
+    for (const Duration size : {10s, 60s}) create({.window = {size, 10s}, .keys = {key}});
+  }
+  subscribe(0, all_views());
+  feed_with_stragglers(60s);
+  const int64_t scanned = metric("window_changes_scanned_total");
+  const int64_t straggled = stragglers;
+  int64_t late = 0;
+  for (int second = 0; second < 40; ++second) {
+    std::vector<Record> some;
+    for (; some.size() < 50; ++late)
+      some.emplace_back(random_record(world->random(), fed_through - 45s)).meter = 2000 + late;
+    write(some, std::nullopt);
+    feed_with_stragglers(1s);
+  }
+  EXPECT_LT(metric("window_changes_scanned_total") - scanned, (late + stragglers - straggled) * 3 / 2);
+  world->run_for(40s);
+  for (const TestView& view : views) expect_finals(view);
+}
+
 TEST_F(ScatteredSets, ShareTheirScansAlsoAfterAMergerIsLostAndWritesHaveWaited) {
   view_tuning.busy_slice_records /= 1000;
   form(16);
