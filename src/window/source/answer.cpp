@@ -31,6 +31,17 @@ Cuts open_cuts(const PaneSet& set, TimeRange range, const Standing& standing = {
   };
 }
 
+// A shard that is far behind reads in long steps. One that is a little less so wants their time in short
+// ones.
+Cuts slice_cuts(const PaneSet& set, TimeRange range) {
+  constexpr Duration kShortStep = kLivePaneMax / 2;
+  if (range.end - range.begin != 2 * kLivePaneMax) return open_cuts(set, range);
+  return [cuts = open_cuts(set, range), kShortStep](Timestamp time) {
+    const Timestamp start = floor_to(time, kShortStep);
+    return intersection(cuts(time), {start, start + kShortStep});
+  };
+}
+
 bool is_base(const Part& part) { return !part.changes && part.pass.work == SetCost::Work::kScanning; }
 
 // Whether the records of `time` that were logged by `place` are as they were then, and later ones can be told
@@ -242,7 +253,7 @@ class Answer {
 
   void plan_open(const Set& set, const OpenWanted& open) {
     describe_open(set);
-    plan_base(set, open.slice, [&](TimeRange time) { return open_cuts(set.def, time); }, false);
+    plan_base(set, open.slice, [&](TimeRange time) { return slice_cuts(set.def, time); }, false);
     if (open.tail) plan_tail(set, *open.tail);
     if (open.held.empty()) return;
 
