@@ -17,6 +17,8 @@ constexpr uint32_t kWindowsWantedMax = 1024;
 constexpr int kEmptyWindowsAtOnce = 256;
 constexpr int kPatchedWindowsMax = 64;
 constexpr size_t kSoughtKeysMax = 64;
+// A leader that hands over takes its snapshots with it. No row has been given while a window goes to disk.
+constexpr int kSpoolTriesMax = 4;
 // A reader that will take what there is must not spend all its time waiting for the clock.
 constexpr Duration kIncompleteClockPatience = 1500ms;
 constexpr Duration kIncompleteMergerPatience = 2s;
@@ -663,13 +665,17 @@ Task<SharedWindowVersion> WindowReader::secured(SharedWindowVersion window_versi
 }
 
 Task<SharedWindowVersion> WindowReader::recompute_to_disk(TimeRange window) {
-  try {
-    SharedWindowVersion spooled =
-        co_await Recomputation(context_, narrowed_, {.of_source = demands_}).spool(window, clock_.marks);
-    co_await check_cutoff(window.end);
-    co_return marked_if_disputed(std::move(spooled));
-  } catch (const Error& error) {
-    throw error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
+  for (int tries = 1;; ++tries) {
+    SharedWindowVersion spooled;
+    try {
+      spooled =
+          co_await Recomputation(context_, narrowed_, {.of_source = demands_}).spool(window, clock_.marks);
+      co_await check_cutoff(window.end);
+      co_return marked_if_disputed(std::move(spooled));
+    } catch (const Error& error) {
+      if (!error.is(kClockMoved)) throw;
+      if (spooled || tries == kSpoolTriesMax) throw Error(sqlstate::kUnavailable, "{}", error.message());
+    }
   }
 }
 
