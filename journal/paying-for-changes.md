@@ -47,6 +47,8 @@ On three nodes of one core under 300 views, after a `DELETE` of 885 rows from 36
 | Stored records scanned in 40 s | 37M | 78M |
 | Cores in use over those 40 s | 0.74 | 0.88 |
 
+In one more run the `DELETE` came a second before an edge, and 24 of the views were timed. Twelve had lost nothing, and took 0.4 s. Six with windows of a minute took 1.0 s. **Six with windows of 15 minutes took 6.0 s,** which is their one scan. That grows with the window, and is still open.
+
 ## A backdated row of a small dimension
 
 | option | why not, or why |
@@ -59,3 +61,18 @@ On three nodes of one core under 300 views, after a `DELETE` of 885 rows from 36
 Late rows and corrections in the same round made this hard. A record that came with the delta must not also be taken out under the former version, or a maximum would count as made up by a record that it never had. So both readings leave out the keys of the delta's rows, and the delta's removed rows join the former version.
 
 In the test, a price that is 100 s old scans 8,000 records of a pane that has 71,600. That is twice the least, since each of two shards asked by itself.
+
+## A feed that catches up behind the read mark
+
+The design review feared that its rows would have the open panes dropped again and again. Earlier work had mended that: rows are only marked once the log is half full, and slices then wait for the slowest feed. `ChangeCosts.AFeedThatCatchesUpHasEachRecordScannedAtMostThreeTimes` passes with no change. Such a feed is not slowed, since it holds the watermark.
+
+## Built, and not kept
+
+Both passed their tests, but so did the code without them.
+
+- **No leadership for a replica whose change log is too short** (`patches/cold-change-log.patch`). A leader that lacked ten seconds of late rows would have whole windows read again. But a node that was emptied and got a snapshot had enough of them by the time it led, probably because a snapshot is older than the log's end. On 80 machines, no pane was read again through the loss and return of a zone. `ChangeCosts.AnEmptiedNodeThatLeadsAgainHasNothingReadAgain` guards that.
+- **Snapshots that wait 12 s for a search** (`patches/snapshots-for-errands.patch`). By reading, a leader that answers more than 3 s before the slowest may have let them go. A test with one leader held for 8 s did not show it, and a `VACUUM` would wait for them.
+
+## Still open
+
+A set drops its history up to the last stale stretch that no final needs, and nothing reads it back. Each view that wants those windows then computes them by itself. A steady seed of the simulation shows 151 such recomputations for seven changes of a dimension. The 540 recomputations after a zone's loss on 80 machines may have a like cause, and were not traced.

@@ -6,6 +6,6 @@ A model tester found it on commit 6ac57f47. Under 300 views, a `DELETE` of 885 r
 
 **Fix.** The sets that have lost cells leave their round. Their search gives way to other sets' finals and slices, and a long one waits a moment for the other shards. [Paying for changes](../paying-for-changes.md) has the design and the figures.
 
-**What is left.** A set whose open windows have lost an extreme in every pane still waits for one scan of that time.
+**What is left.** A set whose open windows have lost an extreme in every pane still waits for one scan of that time. That took 6.0 s for 15 minutes of 40,000 readings a second on three cores.
 
 **Tests.** `FirstFinals.OfASetThatHasLostNoExtremeWaitForNoSearch`, and `FaultyMeter.*` in `src/window/tests/change_costs_test.cpp`.

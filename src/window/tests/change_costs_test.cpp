@@ -196,6 +196,43 @@ TEST_F(FaultyMeter, CostsOneScanForAllSetsAndShards) { EXPECT_LT(delete_its_read
 
 TEST_F(FaultyMeter, CostsShortWindowsNoSearchOfTheirHistory) { EXPECT_LT(delete_its_readings(1min), 0.25); }
 
+// Late records of any age trickle in, so a leader that lacked a few would have whole windows read again.
+TEST_F(ChangeCosts, AnEmptiedNodeThatLeadsAgainHasNothingReadAgain) {
+  form(3, 1, {.allowed_lateness = std::nullopt});
+  create({.window = {4min, 10s}, .keys = {"district"}, .restate_within = 0s});
+  load_history();
+  int64_t meter = 2000;
+  // So that the Raft log loses its first segment, and the node needs a snapshot.
+  for (int request = 0; request < 40; ++request, feed_live(500ms)) {
+    std::vector<Record> some(20);
+    for (Record& record : some) {
+      record = {meter++, fed_through, 1, std::string(60'000, 'a'), 1};
+      for (char& letter : *record.tariff) letter = static_cast<char>('0' + world->random().below(64));
+    }
+    write(some, {});
+  }
+  feed_live(1min);
+  const auto trickle_for = [&](Duration duration) {
+    for (; duration > 0s; duration -= 500ms, feed_live(500ms)) {
+      std::vector<Record> some(30);
+      for (Record& record : some)
+        record = {meter++, fed_through - world->random().between(1min, 3min), 1, "day", 1};
+      write(some, {});
+    }
+  };
+  for (const size_t node : {1, 2, 1}) {
+    nodes[node].machine->kill();
+    trickle_for(21s);
+    nodes[node].machine->wipe_disk();
+    start(node);
+    trickle_for(40s);
+    EXPECT_GT(std::ranges::count(nodes[node].partitions->status(), "leader", &partition::ReplicaStatus::role),
+              0);
+  }
+  EXPECT_GT(metric("raft_snapshots_installed_total"), 0);
+  EXPECT_EQ(metric("window_stale_rereads_total"), 0);
+}
+
 // After an outage it sends three times as fast as time passes, behind the slices that have been read.
 TEST_F(ChangeCosts, AFeedThatCatchesUpHasEachRecordScannedAtMostThreeTimes) {
   form(3, 1, {.lateness = 30s}, kSmallNodeBytes);
