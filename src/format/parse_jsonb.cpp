@@ -171,6 +171,15 @@ std::string normalize(std::string_view text, RepeatedField repeated, size_t byte
   }
 }
 
+// The text's size if there is none.
+size_t closing_quote(std::string_view text, size_t opening) {
+  for (size_t at = text.find('"', opening + 1); at != std::string_view::npos; at = text.find('"', at + 1)) {
+    const size_t backslashes = at - 1 - text.find_last_not_of('\\', at - 1);
+    if (backslashes % 2 == 0) return at;
+  }
+  return text.size();
+}
+
 // The digits that an exponent may stand for. `text` follows its `e`.
 size_t digits_of_exponent(std::string_view text) {
   constexpr size_t kDigitsMax = 150'000;  // More than a numeric can have.
@@ -191,7 +200,7 @@ size_t bytes_to_normalize_jsonb(std::string_view text) {
   for (size_t at = 0; at < text.size(); ++at) {
     const char c = text[at];
     if (c == '"') {
-      for (++at; at < text.size() && text[at] != '"';) at += text[at] == '\\' ? 2 : 1;
+      at = closing_quote(text, at);
     } else if (c == 'e' || c == 'E') {
       digits += digits_of_exponent(text.substr(at + 1));
     } else {
