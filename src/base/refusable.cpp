@@ -9,8 +9,6 @@
 namespace millrace {
 namespace {
 
-// Only buffers and tables ask for so much. Smaller allocations are also made where nothing may throw.
-constexpr size_t kRefusedBytesMin = size_t{1} << 20;
 // What a job may keep at the brink: a short answer.
 constexpr size_t kKeptBytesMax = size_t{32} << 10;
 // Fewer small requests are not what has filled the node, so failing them would not help.
@@ -41,7 +39,8 @@ void note_change() {
 
 }  // namespace
 
-Refusable::Refusable(size_t held_bytes) : held_bytes_(held_bytes), thread_bytes_before_(jobs.meter.load()()) {
+Refusable::Refusable(size_t held_bytes, AtBrink at_brink)
+    : held_bytes_(held_bytes), at_brink_(at_brink), thread_bytes_before_(jobs.meter.load()()) {
   own = this;
   const std::scoped_lock lock(jobs.mutex);
   jobs.running.push_back(*this);
@@ -70,9 +69,12 @@ size_t Refusable::kept_bytes() const {
   return std::max<int64_t>(jobs.meter.load()() - thread_bytes_before_, 0);
 }
 
-void Refusable::check_end(AtBrink at_brink) {
-  if (at_brink == AtBrink::kFails && jobs.is_at_brink && jobs.requests >= kCrowdMin &&
-      kept_bytes() > kKeptBytesMax) {
+bool Refusable::may_not_grow() const {
+  return at_brink_ == AtBrink::kFails && jobs.is_at_brink && jobs.requests >= kCrowdMin;
+}
+
+void Refusable::check_end() {
+  if (may_not_grow() && kept_bytes() > kKeptBytesMax) {
     const std::scoped_lock lock(jobs.mutex);
     stop();
   }
@@ -94,10 +96,13 @@ bool Refusable::make_room(int64_t free_bytes, size_t bytes_min, bool may_throw) 
   std::unique_lock lock(jobs.mutex);
   if (std::cmp_less(jobs.asked_bytes.load(), free_bytes)) return false;
   const auto largest = std::ranges::max_element(jobs.running, {}, &Refusable::bytes);
-  if (largest == jobs.running.end() || largest->bytes() < bytes_min) return false;
-  largest->stop();
+  const bool has_largest = largest != jobs.running.end() && largest->bytes() >= bytes_min;
+  if (has_largest) largest->stop();
   if (!may_throw || own == nullptr || own->asked_bytes_ < kRefusedBytesMin || std::uncaught_exceptions() > 0)
     return false;
+  if (own->may_not_grow()) own->stop();
+  // A small job goes on.
+  if (!own->is_stopped_ && own->bytes() < bytes_min) return false;
   const auto has_changed = [before = jobs.changes] { return jobs.changes != before; };
   // The loop must not wait.
   if (!own->is_stopped_ && Supervisor::current() != nullptr &&

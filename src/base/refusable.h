@@ -12,6 +12,9 @@ namespace millrace {
 // A request's job, on the calling thread. Jobs do not nest.
 class Refusable : public boost::intrusive::list_base_hook<> {
  public:
+  // Only buffers and tables ask for so much. Smaller allocations are also made where nothing may throw.
+  static constexpr size_t kRefusedBytesMin = size_t{256} << 10;
+
   // Work that waits for a turn before each job makes no crowd, and need not fail.
   enum class AtBrink : uint8_t { kFails, kGoesOn };
 
@@ -19,14 +22,14 @@ class Refusable : public boost::intrusive::list_base_hook<> {
   // work, or at its end. So nobody else may rely on what it changes. Its request has `held_bytes` already.
   template <class Work>
   static auto run(size_t held_bytes, Work&& work, AtBrink at_brink = AtBrink::kFails) {
-    Refusable job(held_bytes);
+    Refusable job(held_bytes, at_brink);
     try {
       if constexpr (std::is_void_v<decltype(work())>) {
         work();
-        job.check_end(at_brink);
+        job.check_end();
       } else {
         auto result = work();
-        job.check_end(at_brink);
+        job.check_end();
         return result;
       }
     } catch (const Interrupted& interrupted) {
@@ -59,16 +62,18 @@ class Refusable : public boost::intrusive::list_base_hook<> {
  private:
   class Refused : public std::bad_alloc {};
 
-  explicit Refusable(size_t held_bytes);
+  Refusable(size_t held_bytes, AtBrink at_brink);
   ~Refusable();
 
   [[noreturn]] static void throw_out_of_memory();
   size_t bytes() const { return held_bytes_ + taken_bytes_; }
   size_t kept_bytes() const;
   void stop();
-  void check_end(AtBrink at_brink);
+  bool may_not_grow() const;
+  void check_end();
 
   size_t held_bytes_;
+  AtBrink at_brink_;
   int64_t thread_bytes_before_;
   std::atomic<size_t> taken_bytes_ = 0;
   size_t asked_bytes_ = 0;  // By its latest allocation that was noted.

@@ -134,7 +134,8 @@ void purge_from(size_t bytes_max) {
     purge_from(bytes_max - std::min(coming, bytes_max));
   } while (Refusable::make_room(static_cast<int64_t>(full_bytes - resident_bytes()),
                                 std::max(full_bytes / kSmallRequestShare, kSmallRequestBytes), may_throw));
-  return kLookEveryBytesMin;
+  // Many workers would together pass the last mark unseen.
+  return resident_bytes() < full_bytes ? kLookEveryBytesMin : Refusable::kRefusedBytesMin;
 }
 
 void before_allocating(size_t bytes, bool may_throw) {

@@ -58,6 +58,7 @@ TEST(Refusable, AtTheBrinkAJobInACrowdThatKeepsMemoryFails) {
   Refusable::add_requests(100);
   EXPECT_FALSE(is_refused(0, [] { kept_bytes += 1000; }));
   EXPECT_TRUE(is_refused(0, [] { kept_bytes += 100'000; }));
+  EXPECT_TRUE(is_refused(0, [] { allocate(kMiB / 2, -1); }));
   Refusable::set_at_brink(false);
   EXPECT_FALSE(is_refused(0, [] { kept_bytes += 100'000; }));
   Refusable::add_requests(-100);
