@@ -7,4 +7,4 @@
   Reads and writes each have 8% of the memory, and borrow more while all pools hold under 40%. The same loads now peak at 185, 194 and 192 MiB, and all succeed. 253 of the exports had failed.
 - **Not chosen.** Making each of those structures smaller, which would only have moved the number of requests that it takes.
 - **Cost.** On 256 MiB, about 65 requests of 1,500 columns can be open at once. If that many are idle, another fails after 30 s.
-- **Test.** `test_hundreds_of_requests_with_many_columns`.
+- **Test.** `test_hundreds_of_requests_with_many_columns`. All three cases fail without the fix.

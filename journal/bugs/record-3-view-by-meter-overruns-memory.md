@@ -19,4 +19,5 @@
 - **Sums.** With 1.2M meters the set just fitted, and its first final made sums that were charged only afterwards: 263 to 265 MiB. They are now charged first, and the set is suspended instead: 218 MiB.
   With 1M meters the peak is 247 MiB, and with 1.6M it is 255, so it stays open. Assembling a final is still not charged, and takes about 70 MB for 800,000 groups. That would have to be done in pages.
 - **Joins.** A merger's joins are [now charged](analyst-1-merger-joins-uncharged.md). The steady load then peaked at 220 to 243 MiB in seven runs, so its test is an ordinary one, and no longer passes either way.
-  In the fullest heap profile, of 169 MB, the largest item was 42 MB of slots of the leaders' scans. Assembling a final is still not charged, and I found no load that shows that.
+  In the fullest heap profile, of 169 MB, the largest item was 42 MB of slots of the leaders' scans. Assembling a final was still not charged, and I found no load that shows that.
+- **Finals.** Their assembly is [now reserved](../memory-backstop.md#finals). The steady load then peaked at 221 MiB, in one run. A view's own work is never stopped by the backstop, so this margin is much as it was.

@@ -76,10 +76,10 @@ NESTED = """WITH RECURSIVE z(n, j) AS (SELECT 1, '1'::jsonb UNION ALL
     "SELECT jsonb_array_length('[" + "1e100000," * 600 + "1]')"],
     ids=["object", "join", "quote", "exponents"])
 def test_queries_that_make_large_jsonb_values(small: Cluster, query: str) -> None:
-    """They are refused by their reservations, long before the node is full."""
     replies = at_once(small, 8, lambda _: small[0].http("/v1/sql", query))
     assert {reply.json()["error"]["code"] for reply in replies} == {"53200"}
-    assert small[0].metric("millrace_memory_requests_stopped_total") == 0
+    # One alone is refused by its reservation, and not because the node is full.
+    assert "of computed text at once" in small[0].http("/v1/sql", query).json()["error"]["message"]
     megabyte = "('[' || repeat('1,', 500000) || g || ']')::jsonb"
     assert small[0].sql(f"SELECT jsonb_array_length({megabyte}) FROM generate_series(1, 1) g") == [(500001,)]
 

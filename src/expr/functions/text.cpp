@@ -7,6 +7,7 @@
 #include "expr/functions/text_search.h"
 #include "expr/functions/utf8.h"
 #include "expr/resolve.h"
+#include "expr/scratch.h"
 #include "format/identifiers.h"
 
 namespace millrace::expr {
@@ -53,6 +54,7 @@ std::string repeated(Text text, int64_t times) {
   check_size(times * std::ssize(text));
   const size_t bytes = std::max<int64_t>(times, 0) * text.size();
   note_work(bytes);
+  reserve_scratch(bytes);
   std::string out(text.substr(0, bytes));
   out.reserve(bytes);
   while (out.size() < bytes) out.append(out, 0, bytes - out.size());
