@@ -47,10 +47,10 @@ static int sync_as_set(long call, int file) {
 int fsync(int file) { return sync_as_set(SYS_fsync, file); }
 int fdatasync(int file) { return sync_as_set(SYS_fdatasync, file); }
 
-// With SHIM_NO_RESERVE set, the file system is one that cannot allocate ahead.
+// With SHIM_NO_RESERVE set, there is never room to allocate ahead, so the node has no reserve.
 int fallocate(int file, int mode, off_t offset, off_t size) {
   if (mode == 0 || !getenv("SHIM_NO_RESERVE")) return (int)syscall(SYS_fallocate, file, mode, offset, size);
-  errno = EOPNOTSUPP;
+  errno = ENOSPC;
   return -1;
 }
 
