@@ -33,12 +33,19 @@ The first three rows are from single runs on four cores of a host whose load was
 | Four readers and a far merger, without cuts or names | 4 of 8 finals differed, and 5 windows came from the table | None |
 | The same, with cuts but without names for readers | No final differed, and readers met 40 times | They never meet |
 | A merger that is 45 s late under corrections, without pinned slices | 1.07 to 1.13 scans of each record, over six seeds | 1.00 |
+| Three sets on three of eight shards, with late records and revisions, without guessing at the others' restatements | 1.74 to 1.87 scans of each change, over three seeds | 1.09 to 1.15 |
+
+The last row came from [the machines](hub-on-80-machines.md), where each change was scanned 58 times, on 32 shards. A leader guessed at the other shards' sets only for seals and stragglers. That run had named cuts, and every final came within 3.3 s.
 
 ## What failed
 
 - **Steps only while records move.** The first build took steps only for sets that can regroup, and only within ten minutes of a move. It needed a second path for the other sets, to share their scans. It also left a table's first move to luck.
   `SlowMachine.AddsNoScans` then failed with no move at all, because a few more bytes in a message had shifted its schedule. Without steps it passed for one of six seeds, with 3.6 to 4.4 scans of each straggler. With pinned seals alone it passed for three, and with steps for all six, with 2.8 to 3.8. So all live sets take steps.
-- **Charging pinned records to the views' memory.** On nodes of 24 MiB they took the room of finals that waited for a late shard, and subscribers had those assembled again. They now count only against the node.
+- **A wrong guess.** `LaggingShard.CostsNoScan` began to fail, and we blamed the pinned records, which were charged to the views' memory. It passed once they were not, and failed again with the next shift of its schedule.
+  The cause was older. A combiner dropped the finals that waited for a late shard whenever the views' memory was overfull, though they took a tenth of it. That failed two of four seeds. It now drops them only if they take half.
+- **Cuts that nobody passes.** A set with longer slides never reaches a shorter one's last edge while the watermark rests. So that cut stayed for its whole minute, and [held up `VACUUM`](bugs/cuts-1-pinned-cut-holds-up-vacuum.md).
+- **`Backlog.IsScannedLittleMoreThanOnce` failed too,** with 1.35 scans of each record, and 1.06 to 1.12 for seven other seeds. We first suspected bases that are later than the cut, and allowing those changed nothing.
+  One shard was just over two minutes behind, and read 20 s at a time. The others could not use the halves of its panes. Those are now cut every 5 s.
 - **A first test of pinned slices passed without them.** A merger asks for up to eight slices ahead of its work, so it is late for those only after 40 s.
 
 ## What it costs
@@ -53,6 +60,7 @@ The first three rows are from single runs on four cores of a host whose load was
 - **Open windows have no named cut.** Their readers still meet, and compute from the table after four tries. That is one scan for one query, and moves no final. A tail at a named restatement would do, but it must be named before any shard passes it.
 - **A cut does not name the versions of small dimensions.** A partition may already have logged a later version for another pull, so it would take versions that move only at cuts. A backdated change that lands between two leaders' fetches still has its final read again. If that happens four times in a row, each view computes it from the table.
 - **A final that differs empties the view's log,** so a subscriber that is behind has its earlier finals assembled again by the mergers.
+- **Revisions have no named cut either.** On 80 machines, one view had none for 119 s, against a limit of 30. We did not trace why. 1,076 finals differed there in the 40 s in which 119 leaders moved, and two in the rest of the run.
 - Before an upgrade is finalized, all is as it was.
 
 ## Checks that changed

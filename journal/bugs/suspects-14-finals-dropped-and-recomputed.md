@@ -1,7 +1,10 @@
 # suspects-14: a slow merger makes subscribers recompute finished finals
 
-**Open.** A model tester found it on commit 6ac57f47. The nodes scanned 24 to 46 records for each one sent, and finals stayed late for 20 to 28 s after the fault. It has not been run on later code, where [late finals stay on the mergers](../late-finals-stay-on-the-mergers.md).
+**Found by** a model tester, on commit 6ac57f47. The nodes scanned 24 to 46 records for each one sent, and finals stayed late for 20 to 28 s after the fault.
 
 **Cause.** The fast shards' finals were dropped by age before the slow one's came.
 
-**The fix to try.** Keep finals until they are used, within a number of bytes.
+**Fix.** [Late finals stay on the mergers](../late-finals-stay-on-the-mergers.md) until they are used. That had mended the tester's case by 872ca93f, with one scan of each record. Finals were on time 10 s after the node was, and at once with [named cuts](../named-cuts.md), in one run each.
+One way was left. A combiner still dropped waiting finals whenever other work overfilled the views' memory, and the mergers had to assemble them again. It now does so only if they take half of it.
+
+**Test.** `LaggingShard.CostsNoScan` fails without either.

@@ -12,6 +12,11 @@ using partition::Snapshot;
 
 // No change log could give a shard the deltas up to an older cut.
 constexpr Duration kPinnedForMax = partition::ChangeLogTuning().kept_for;
+// A VACUUM may take long, and a shard that is a little late must still find its cuts meanwhile.
+constexpr Duration kPinnedInVacuumMax = 10s;
+// Live sets pull more often than this. A chain that none has asked for is of a partition that is led
+// elsewhere, or of views that are gone, and would not hear of a VACUUM.
+constexpr Duration kAskedWithin = 15s;
 // Of the node's memory, for the flushed records that all cuts hold on to.
 constexpr size_t kMemoryShare = 16;
 
@@ -103,7 +108,12 @@ NamedCuts::Chain& NamedCuts::chain_for(Table& table, const Search& search, bool 
   const Snapshot& newest = search.newest.view;
   Chain& chain = table.chains[{newest.partition, search.request.terms.level.dimensions, is_of_slices}];
   if (!chain.empty()) chain.back().own_bytes = lsm::memory_only_in(chain.back().view.records, newest.records);
-  for (Pinned& one : chain) one.is_swept |= one.view.position < newest.header.erasures.last_sweep;
+  const partition::ErasureProgress& erasures = newest.header.erasures;
+  for (Pinned& one : chain) {
+    // Until the sweep has ended, a later cut may have the old files too.
+    one.is_swept |= one.view.position < erasures.last_sweep || erasures.purged_through < erasures.last_sweep;
+    one.asked_at = search.newest.used_at;
+  }
   return chain;
 }
 
@@ -169,7 +179,8 @@ void NamedCuts::trim(Table& table) const {
   const Duration kept_for = context_.tuning.snapshots_kept_for;
   for (auto& [key, chain] : table.chains) {
     const auto is_needless = [&, slowest = key.is_of_slices ? read : passed](const Pinned& one) {
-      return now - one.taken_at > (one.is_swept ? kept_for : kPinnedForMax) ||
+      return now - one.asked_at > kAskedWithin ||
+             now - one.taken_at > (one.is_swept ? kPinnedInVacuumMax : kPinnedForMax) ||
              (slowest.covers(one.name) && now - one.used_at > kept_for);
     };
     std::erase_if(chain, is_damaged);
@@ -203,7 +214,9 @@ Task<> NamedCuts::tend() {
   while (!tables_.empty()) {
     co_await sleep(context_.runtime, 1s);
     for (Table& table : std::views::values(tables_)) trim(table);
-    std::erase_if(tables_, [](const auto& table) { return table.second.pullers.empty(); });
+    std::erase_if(tables_, [this](const auto& table) {
+      return table.second.pullers.empty() || !catalog::find(context_.catalog.state()->tables, table.first);
+    });
     keep_in_bounds();
   }
 }

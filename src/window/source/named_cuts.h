@@ -45,8 +45,9 @@ class NamedCuts {
     uint32_t next_id;
     Instant taken_at;
     Instant used_at;
+    Instant asked_at = used_at;  // For any of its chain.
     size_t own_bytes = 0;   // Of flushed records that the next of its chain, or the partition, has let go.
-    bool is_swept = false;  // A VACUUM has begun since, and waits for its files.
+    bool is_swept = false;  // A VACUUM may be waiting for its files.
   };
 
   // Oldest first.
