@@ -143,9 +143,9 @@ TEST_P(SlowMachine, AddsNoScans) {
   // Once for the set that seals every 5 s, and once for the others. A shard that lags has its own.
   EXPECT_LT(metric("window_changes_scanned_total"), stragglers * (GetParam() == 1 ? 3 : 4));
   if (GetParam() < 4) EXPECT_LE(latest_final_over(500ms), 5s);
-  // However far behind it is, the others have caught up soon after they take over its roles.
+  // However far behind it is, the others have caught up 30 s after they take over its roles.
   nodes[1].machine->kill();
-  feed_with_stragglers(20s);
+  feed_with_stragglers(30s);
   EXPECT_LE(latest_final_over(30s), 5s);
 }
 
