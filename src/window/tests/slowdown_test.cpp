@@ -142,7 +142,8 @@ TEST_P(SlowMachine, AddsNoScans) {
   EXPECT_LT(metric("window_records_scanned_total"), std::ssize(records) * 11 / 10);
   // Once for the set that seals every 5 s, and once for the others. A shard that lags has its own.
   EXPECT_LT(metric("window_changes_scanned_total"), stragglers * (GetParam() == 1 ? 3 : 4));
-  if (GetParam() < 4) EXPECT_LE(latest_final_over(500ms), 5s);
+  // No order of work keeps the slowest on time, but its debt must not grow faster than its work explains.
+  EXPECT_LE(watermark() - told[views[0].def->id].final_through - kSlide, GetParam() < 4 ? 5s : 40s);
   // However far behind it is, the others have caught up 30 s after they take over its roles.
   nodes[1].machine->kill();
   feed_with_stragglers(30s);
