@@ -45,6 +45,9 @@ Their time is therefore counted under `work="merge"` in `cpu_micros_total`, and 
 
 `SlowMachine` accepted finals 45 s late at a quarter of the speed. That node is busy all the time, and by the prices it has about 143 s of work in 120 s. So no order of work can help, and those simulated nodes have no balancer. At a third of the speed it is nearly as busy, and a final took 5.4 s, because a simulated scan of 3 s cannot be interrupted.
 The tests now demand 5 s of a node at half the speed, and of the others once they have lost their roles. One that keeps them for two minutes must still add no scans, and be no further behind than the old limit. Finals must be on time 30 s after it has gone.
+For half an hour the test had no such limit, and that hid a regression. Once sets went through named cuts, one that was behind took a round for every 5 s, and each round waited for the slow node's scans. It was 75 s behind, where it had been 25 s.
+A set whose shards need not agree now goes straight to its target, and eight seeds are 15 to 40 s behind. One that must agree still takes every step for the first minute. The test does not time those.
+
 We first allowed 20 s, which two of twelve other seeds missed. In the one that we traced, the new merger was also an heir, and scanned its partition's backlog for 24 s. Each of its seals waited for several of those scans.
 
 `UnevenLeaders` accepted 30 s after a merger's death, and the worst was 18 s. We expected slices that were read again, but a leader that gains a partition already scans only that one. The successor's own workers stand still for 16 s in that test, so the limit is now those 16 s and 5 more.

@@ -193,6 +193,8 @@ class PullPlanner {
   void allow_thinning(PaneSetId id) { sets_.at(id).may_be_thinned = true; }
   // Where its sealed panes begin after an edit. It asks for no changes before that.
   void set_held_from(PaneSetId id, Timestamp time) { sets_.at(id).held_from = time; }
+  // Whether its shards' pieces of a window can be joined only if they stand at the same cut.
+  void set_must_agree(PaneSetId id, bool must_agree) { sets_.at(id).must_agree = must_agree; }
   void set_is_large(PaneSetId id, bool by_groups) { sets_.at(id).has_many_groups = by_groups; }
   // Has every live set refreshed out of turn.
   void refresh_now();
@@ -347,6 +349,7 @@ class PullPlanner {
     bool is_unprivileged = false;  // As in PanesWanted.
     bool has_large_answers = false;
     bool has_many_groups = false;
+    bool must_agree = true;
     bool has_been_live = false;             // Its finals are then awaited, however far behind it is.
     std::map<Round::Kind, size_t> merging;  // The edits of ended rounds that have yet to be applied.
     bool is_busy = false;                   // The last time that it read had many records.

@@ -47,6 +47,8 @@ std::optional<Timestamp> PullPlanner::next_step(const Progress& progress, const 
   const Timestamp next = next_seal(*progress.set, from);
   if (next < watermark - kStepsBehindMax) return target;
   if (next >= watermark - kEdgesBehindMax) return next;
+  // Each step waits for the slowest node, so a set that is behind takes none that it does not need.
+  if (!progress.must_agree) return target;
   return std::clamp(sealable(*progress.set, floor_to(from, kReadStep) + kReadStep), next, target);
 }
 

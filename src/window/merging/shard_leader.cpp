@@ -119,6 +119,8 @@ void ShardLeader::add(const SharedPaneSet& set, Shard part) {
   sets_[set->id] = std::make_shared<Set>(set, restating_, window_bytes_max_ / part.count, part,
                                          !table || set->can_regroup(*table));
   merger_.add(set, part);
+  const PaneSnapshot& holding = sets_.at(set->id)->holding;
+  merger_.set_must_agree(set->id, holding.can_change_shard || holding.joins_in_shards);
 }
 
 void ShardLeader::remove(PaneSetId id) {
