@@ -16,8 +16,8 @@ namespace {
 
 using partition::Outcome;
 
-// Every request would go to every leader, so relays pay long before a table's other traffic needs branches.
-constexpr size_t kDirectLeadersMax = 12;
+// Every request would go to every leader, so relays pay before a table's other traffic needs branches.
+constexpr size_t kDirectLeadersMax = 20;
 // A request with this many rows for each node fills its own messages.
 constexpr size_t kDirectRowsPerNode = 192;
 // In a wide table each node gets so few rows that relays depart only at every third beat.
