@@ -55,10 +55,10 @@ Under load each node made about 2,000 system calls a second. For each wake-up th
 | on six nodes | before | after |
 |---|---|---|
 | The loops under `hub` with 6M meters and 200 views, in ms a second | 851, 905, 925 | 833, 806, 855 |
-| The loops under `grid` with 5M meters, in ns a record | 1,525, 1,332 | 1,438, 1,437 |
-| Its finals at p99, in ms | 135, 163 | 116, 197 |
+| The loops under `grid` with 5M meters, in ns a record | 1,525, 1,332, 1,457 | 1,438, 1,437, 1,276 |
+| Its finals at p99, in ms | 135, 163, 113 | 116, 197, 135 |
 
-So `grid` is no cheaper, and its finals varied more with the host than with the program. A third pair ran beside other tests, and is left out.
+`grid` is not shown to be cheaper, and its finals varied more with the host than with the program. So the gain in finals is shown only in the simulation. The third pair ran partly beside other tests.
 
 ## Each change by itself
 
