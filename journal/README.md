@@ -5,6 +5,7 @@ Each file here records one design decision: the problem, the options that were t
 Entries use the names that the code had when they were written.
 
 - [The console says only what it knows](a-console-that-tells-the-truth.md)
+- [A first final waits only for its own set](a-final-waits-for-its-own-set.md)
 - [After a zone is lost](after-a-zone-is-lost.md)
 - [The reserve is allocated, and not just left free](allocated-reserve.md)
 - [Rows set aside are deduplicated when read](aside-without-identity.md)
@@ -70,6 +71,7 @@ Entries use the names that the code had when they were written.
 - [Corrected rows are hidden by tombstones](hiding-corrected-rows.md)
 - [The watermark passes no running write](holds-by-known-rows.md)
 - [A short first final is wrong on any table](holds-on-every-table.md)
+- [The realistic load on 80 machines](hub-on-80-machines.md)
 - [Joins on equalities that are only implied](implied-equalities.md)
 - [Each recovery begins a new incarnation](incarnations.md)
 - [Joins as attributes](joins-as-attributes.md)
@@ -81,6 +83,7 @@ Entries use the names that the code had when they were written.
 - [Knowing which Kafka log an offset counts in](kafka-landmarks.md)
 - [Reading a Kafka message twice, under two rules](kafka-rules.md)
 - [Kafka subscriptions](kafka.md)
+- [Lag decides who keeps a role](lag-decides.md)
 - [The lake](lake.md)
 - [The catalog logs a large change in pieces](large-changes-in-pieces.md)
 - [A group for each of thirty million meters](large-views.md)
@@ -99,10 +102,12 @@ Entries use the names that the code had when they were written.
 - [Shards follow machines, and load counts what views need](load-by-need.md)
 - [Losing a zone, and the busiest node](losing-a-zone.md)
 - [0.5.0 on separate machines](machines-for-0.5.0.md)
+- [A backstop behind the pools of memory](memory-backstop.md)
 - [Memory that grows with the number of statements](memory-of-many.md)
 - [Mergers stay, and a table spreads in one step](mergers-stay.md)
 - [Mergers that a failure cannot multiply](mergers.md)
 - [Metrics by table, and the console's lists](metrics-and-console-lists.md)
+- [Named cuts](named-cuts.md)
 - [Nothing is deleted on a guess](nothing-on-a-guess.md)
 - [One event loop a node, with workers beside it](one-loop-and-workers.md)
 - [One SQL text has one meaning](one-meaning.md)
@@ -116,6 +121,7 @@ Entries use the names that the code had when they were written.
 - [What a merger holds](packed-panes.md)
 - [Parquet on Millrace's own code](parquet.md)
 - [Calls go around a broken link](partial-cuts.md)
+- [Paying for changes](paying-for-changes.md)
 - [A released layout is pinned as text](pinned-layouts.md)
 - [Trimming point reads](point-reads.md)
 - [Reading through postgres_fdw](postgres-fdw.md)
@@ -195,6 +201,7 @@ Entries use the names that the code had when they were written.
 - [An error's code says what happened](truthful-errors.md)
 - [The watermark takes its turn among transactions](turns-among-transactions.md)
 - [Input that can be read in two ways](unclear-input.md)
+- [Uneven nodes in the simulation](uneven-simulation.md)
 - [Memory that nothing counted: uploads in flight, and lists of changed groups](uploads-in-flight.md)
 - [The catalog checks what a commit leaves, as it applies it](valid-at-commit.md)
 - [Reading and printing values](value-formats.md)
@@ -208,6 +215,8 @@ Entries use the names that the code had when they were written.
 - [What receivers hold](what-receivers-hold.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
 - [What the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md)
+- [What the workers cost](what-the-workers-cost.md)
+- [What wakes a loop](what-wakes-a-loop.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Who leaves out a final that has no row for its subscriber](who-leaves-out-empty-finals.md)
 - [Widths of pane sets](widths-of-pane-sets.md)
