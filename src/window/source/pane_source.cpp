@@ -159,7 +159,7 @@ Task<std::vector<Snapshot>> PaneSource::read(const PullPanes& request, PullPanes
     reply.is_consistent &= pinned_.go_back(request, views.served);
     if (reply.is_consistent) reply.is_consistent = co_await pinned_.join_named(terms, views.served);
   } else if (terms.as_of || terms.at) {
-    reply.is_consistent &= snapshots_.go_back(terms, views.served);
+    reply.is_consistent &= snapshots_.go_back(request, views.served);
   }
   co_return std::move(views.served);
 }

@@ -138,7 +138,14 @@ void RecentSnapshots::note_failure(const Taken& taken) {
   for (Kept& kept : kept_) kept.has_failed |= kept.taken.get() == &taken;
 }
 
-bool RecentSnapshots::go_back(const PullTerms& terms, std::span<Snapshot> views) const {
+bool RecentSnapshots::go_back(const PullPanes& request, std::span<Snapshot> views) const {
+  const PullTerms& terms = request.terms;
+  // A count says nothing of the records that were saved ahead of the seal.
+  const auto has_all_records = [&](const Snapshot& view) {
+    return terms.at || std::ranges::all_of(request.sets, [&](const PanesWanted& set) {
+             return set.range.end <= view.header.seal;
+           });
+  };
   const auto is_wanted = [&](const Snapshot& view) {
     if (terms.at) {
       const auto place = terms.at->find(view.partition);
@@ -152,7 +159,7 @@ bool RecentSnapshots::go_back(const PullTerms& terms, std::span<Snapshot> views)
     for (const Kept& kept : std::views::reverse(kept_)) {
       const auto earlier = std::ranges::find(kept.taken->views, view.partition, &Snapshot::partition);
       if (kept.taken->table != terms.table || earlier == kept.taken->views.end() || !is_wanted(*earlier) ||
-          !has_dimensions(terms.level.dimensions, {&*earlier, 1}))
+          !has_all_records(*earlier) || !has_dimensions(terms.level.dimensions, {&*earlier, 1}))
         continue;
       view = *earlier;
       return true;

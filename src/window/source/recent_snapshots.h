@@ -46,7 +46,7 @@ class RecentSnapshots {
   // replaced, so they are not chosen again.
   void note_failure(const Taken& taken);
   // Replaces each of `views` that has changed since the terms' `at` or `as_of`. False if one is not kept.
-  bool go_back(const PullTerms& terms, std::span<partition::Snapshot> views) const;
+  bool go_back(const PullPanes& request, std::span<partition::Snapshot> views) const;
 
  private:
   struct Kept {
