@@ -43,6 +43,7 @@ The last row came from [the machines](hub-on-80-machines.md), where each change 
   `SlowMachine.AddsNoScans` then failed with no move at all, because a few more bytes in a message had shifted its schedule. Without steps it passed for one of six seeds, with 3.6 to 4.4 scans of each straggler. With pinned seals alone it passed for three, and with steps for all six, with 2.8 to 3.8. So all live sets take steps.
 - **A wrong guess.** `LaggingShard.CostsNoScan` began to fail, and we blamed the pinned records, which were charged to the views' memory. It passed once they were not, and failed again with the next shift of its schedule.
   The cause was older. A combiner dropped the finals that waited for a late shard whenever the views' memory was overfull, though they took a tenth of it. That failed two of four seeds. It now drops them only if they take half.
+- **A wrong answer, in one of about 400 steady seeds.** An old pinned snapshot was kept again behind newer ones. A search for lost cells took it for its count of changes, though it lacked records that had been saved ahead of the seal. A search now needs the seal too.
 - **Cuts that nobody passes.** A set with longer slides never reaches a shorter one's last edge while the watermark rests. So that cut stayed for its whole minute, and [held up `VACUUM`](bugs/cuts-1-pinned-cut-holds-up-vacuum.md).
 - **`Backlog.IsScannedLittleMoreThanOnce` failed too,** with 1.35 scans of each record, and 1.06 to 1.12 for seven other seeds. We first suspected bases that are later than the cut, and allowing those changed nothing.
   One shard was just over two minutes behind, and read 20 s at a time. The others could not use the halves of its panes. Those are now cut every 5 s.
@@ -54,6 +55,17 @@ The last row came from [the machines](hub-on-80-machines.md), where each change 
 - A query of closed windows whose shards differ waits for a restatement, which it has issued at once, where it met the shards within 100 ms. Subscribers follow that restatement like any other.
 - A subscriber's window that came from a named cut is read again at its next change, since row changes lead on only from the newest panes.
 - Leaders hold up to a sixteenth of `--memory` in flushed records while a shard is late.
+- A set whose shards need not agree was later allowed to skip cuts while it is behind. Steps had put it 75 s behind an overloaded leader, against 25 s.
+
+These are single runs on four nodes and four cores of a busy host. The later program has the other changes of its day too.
+
+| run | 872ca93f | 72155d45 |
+|---|---|---|
+| `bench grid --meters 1000000 --seconds 22`, records per CPU-second | 63.8k | 61.1k |
+| `bench hub --meters 300000 --speed 3`, in the 15 s with finals: cores, and the latest final | 1.4 to 1.8, and 1.0 s | 1.8 to 1.9, and 1.1 s |
+| Revisions in those 15 s | 829 | **None** |
+
+We stopped both runs of the hub before their checks. The last row may be a fault, and was not traced. One suspect is that a refresh does not update a set whose open panes are past its next seal.
 
 ## What is left
 
