@@ -81,3 +81,65 @@ It missed these aims:
 | The longest gap between revisions | 119 s, and 15 s at p99 | 30 s |
 
 Each change was scanned 58 times, about twice for each shard. After the zone's loss, 540 restated windows were computed from the table, which made 11 of the 16 scans. Event loops took 12 of the 21 cores in use, for 55,000 messages a second, and 2.7 cores with no load.
+
+## Ten minutes without a fault: commit 0b272e56
+
+This commit also scans a restatement's changes once for all shards, and has relays from 21 leaders on. An hour closed in the run, and the 209 windows that were checked were right.
+
+**It missed the 5 s at its last edge.** Finals typically took 0.8 s, and up to 3.7 s for nine and a half minutes. The last edge's took up to 6.6 s.
+
+| seconds of the load | 40 to 200 | 200 to 400 | 400 to 600 |
+|---|--:|--:|--:|
+| Records scanned, millions a second (1.5 are saved) | 1.4 | 1.4 | 68 |
+| Changes scanned, millions a second | 1.8 | 2.1 | 3.2 |
+| Cores: event loops | 11.5 | 14.1 | 13.2 |
+| Cores: leaders' deltas and mergers' finals | 3.2 | 4.1 | 4.7 |
+| Cores: restated windows, slices and queries | 2.7 | 5.4 | 9.8 |
+
+These are the last three minutes.
+
+Seconds after the watermark: the median of 18 edges, and the worst.
+
+| phase | machines | half | 90% | last |
+|---|--:|--:|--:|--:|
+| Leaders have scanned the slice | 50 | -28.91 (-28.55) | -28.81 (-28.44) | -28.27 (-27.09) |
+| Mergers have added it | 32 | -28.19 (-26.99) | -28.12 (-26.76) | -28.09 (-26.56) |
+| Leaders have answered the seal | 52 | 1.37 (3.77) | 1.42 (3.79) | 1.42 (3.79) |
+| Gatherers have added their branches | 46 | 1.28 (3.60) | 1.40 (3.78) | 1.41 (3.79) |
+| Mergers have every answer | 32 | 0.91 (3.36) | 1.15 (3.53) | 1.38 (3.64) |
+| Mergers have published | 32 | 0.97 (3.39) | 1.27 (3.64) | 1.42 (3.79) |
+| Subscribers' nodes have the finals | 80 | 1.32 (3.92) | 1.42 (4.08) | 1.50 (4.28) |
+| They have made the last of their JSON | 80 | 1.32 (3.78) | 1.42 (4.03) | 1.54 (4.50) |
+| They have read the last that was not passed on to them | 76 | 6.14 (6.14) | 6.31 (6.31) | 6.42 (6.42) |
+
+| until 90% of mergers had published | computing | kernel and network | disk | idle | stolen | MB/s sent | most GB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 5 followers | 2% | 11% | 1% | 82% | 4% | 2.4 | 1.1 |
+| 43 leaders | 19% | 18% | 1% | 57% | 5% | 4.5 | 2.6 |
+| 32 mergers | 17% | 18% | 1% | 61% | 3% | 4.3 | 2.4 |
+
+| all the time | computing | kernel and network | disk | idle | stolen | MB/s sent | most GB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 5 followers | 3% | 11% | 1% | 82% | 3% | 3.5 | 1.1 |
+| 43 leaders | 16% | 18% | 1% | 59% | 5% | 5.2 | 2.6 |
+| 32 mergers | 19% | 19% | 1% | 58% | 3% | 5.2 | 2.4 |
+
+| last to finish | edges | role | slowness, over the median | busy | its step, and the median, s |
+|---|--:|---|--:|--:|--:|
+| base_answered: node5 | 14 | leaders | 0.94 | 39% | 0.55, 0.08 |
+| base_answered: node31 | 1 | leaders | 1.03 | 44% | 0.13, 0.08 |
+| base_answered: node78 | 1 | leaders | 1.08 | 47% | 0.14, 0.08 |
+| answered: node18 | 3 | mergers | 0.76 | 51% | 0.05, 0.05 |
+| answered: node75 | 3 | mergers | 0.95 | 40% | 0.04, 0.05 |
+| answered: node65 | 2 | mergers | 0.92 | 34% | 0.06, 0.05 |
+| merged: node7 | 3 | mergers | 0.83 | 53% | 0.09, 0.04 |
+| merged: node65 | 3 | mergers | 0.92 | 34% | 0.04, 0.04 |
+| merged: node29 | 2 | mergers | 0.58 | 53% | 0.06, 0.04 |
+
+Half of the mergers had their answers only after 0.9 s, since each waits for the slowest leader. That was one machine at 14 of 18 edges, which took 0.55 s for a slice where the median took 0.08. It never lagged by the balancer's measure, and delayed no final by over 3 s.
+
+From 400 s on, subscribers' restated windows were computed from the table, with no fault. Near the end the balancer moved 34 leaders. A new leader has no pinned cuts, so the shards made 645 finals at different cuts, and those were read again at a later one. That added 2.4 s to the 3.8 s that the mergers had taken. One statement of the load then took 78 s.
+
+### The next question
+
+Does that recomputing begin because a set's history has reached its fixed sixteenth of the views' memory, 96 MiB, though the largest node used 2.6 GB of 6.4? And is it what makes finals late in the end? The same run with that limit lifted answers both.
