@@ -25,6 +25,16 @@ constexpr int kBeatsPerSlowDeparture = 3;
 // Longer than an election takes, so that a failover does not make every sender send again.
 constexpr Duration kPatience = 2s;
 constexpr size_t kRequestsMax = UINT16_MAX;  // What FeedNames can tell apart.
+// A new catalog reaches every node well within this, unless one is cut off from the catalog's leader.
+constexpr Duration kCatalogPatience = 200ms;
+
+Error catalog_is_behind() { return {sqlstate::kUnavailable, "this node's catalog is behind"}; }
+
+// Whether the relay, or a leader behind it, has refused the rows only because the relay's catalog is old.
+bool is_behind(const Result<Delivery>& reply, const Shipment& write) {
+  return reply ? reply->epoch_needed && !write.epoch
+               : reply.error().message() == catalog_is_behind().message();
+}
 
 }  // namespace
 
@@ -38,6 +48,7 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
 
   std::map<partition::PartitionId, Rows> rows_of;
   for (uint32_t row = 0; row < partitions.size(); ++row) rows_of[partitions[row]].push_back(row);
+  const Instant began = runtime.now();
   bool is_refused = false;
   const auto attempt = [&](Address relay,
                            std::vector<partition::PartitionId> some) -> Task<Result<partition::Redirects>> {
@@ -65,7 +76,9 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
     } else if (!reply.error().is(sqlstate::kBusy)) {
       whole.in_doubt.insert(some.begin(), some.end());
     }
-    if (!reply && reply.error().is(sqlstate::kUnavailable)) co_return std::unexpected(reply.error());
+    const bool stays_behind = is_behind(reply, write) && runtime.now() - began >= kCatalogPatience;
+    if (!reply && reply.error().is(sqlstate::kUnavailable) && !stays_behind)
+      co_return std::unexpected(reply.error());
     partition::Redirects left;
     if (reply ? reply->outcomes.size() != rows.size() : !reply.error().is(sqlstate::kBusy)) {
       is_refused = true;
@@ -79,6 +92,9 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
     }
     if (reply && reply->needs_audit) {
       whole.needs_audit = true;
+      left.clear();
+    } else if (stays_behind) {
+      is_refused = true;
       left.clear();
     }
     if (!reply || !write.epoch || reply->epoch_needed <= write.epoch) co_return left;
@@ -113,7 +129,7 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
   // It would have the other passengers refused with it.
   if (request.epoch.value_or(table->epoch) < table->epoch)
     co_return {std::vector(request.rows.rows, Outcome::kUnacknowledged), table->epoch};
-  if (request.epoch > table->epoch) throw Error(sqlstate::kUnavailable, "this node's catalog is behind");
+  if (request.epoch > table->epoch) throw catalog_is_behind();
   request.epoch = table->epoch;
   request.on_conflict.corrects &=
       table->options.version_column && router_.rpc().allows(caller, {Right::kUpdate, table->id});

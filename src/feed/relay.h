@@ -33,8 +33,8 @@ struct RelayRows {
 
 // Fills in the outcomes that it learns by `deadline`, which are some of `whole`. `write` is one feed's, and
 // `partitions` has each row's. False if the sender should go to the leaders instead: relays are not worth it,
-// or one has refused the rows, on which the leaders have the last word. A relay that fails, or is full, is
-// never a reason.
+// or one has refused the rows, on which the leaders have the last word, or its catalog stays behind. A relay
+// that fails, or is full, is never a reason.
 Task<bool> send_through_relays(partition::Router& router, const partition::TableDef& table,
                                const Shipment& write, std::span<const partition::PartitionId> partitions,
                                Instant deadline, std::span<partition::Outcome> outcomes, Delivery& whole);
