@@ -116,7 +116,8 @@ Task<> ChangeFollower::follow_next() {
                  next_due(restatement->to_read.within({sender_.cursor().restating_through + 1us}));
              due != Instant::max()) {
     restatement.reset();
-    co_return co_await sleep(context_.runtime, std::max<Duration>(due - context_.runtime.now(), 0us));
+    co_await hurried_.wait_until(due);
+    co_return;
   }
   const bool was_busy = !waiting_.empty() && !restatement->to_read.empty();
   const Instant next_round_at = context_.runtime.now() + kBusyRoundsEvery;
@@ -136,6 +137,13 @@ void ChangeFollower::note_restated(Timestamp end) {
   note_told({end, end + 1us});
   if (sender_.options().emit != Emit::kChanges)
     sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});
+}
+
+// Other subscribers are promised that no window comes again within the period.
+void ChangeFollower::hurry() {
+  if (sender_.options().emit != Emit::kChanges) return;
+  sent_whole_.clear();
+  hurried_.notify();
 }
 
 void ChangeFollower::note_version(const WindowVersion& window_version) {

@@ -31,6 +31,8 @@ class ChangeFollower {
 
   // The subscription is about to send this window as restated by itself, which counts for kWholePeriod.
   void note_restated(Timestamp end);
+  // Large windows that have just been sent whole no longer hold up the next restatement.
+  void hurry();
   // The subscriber gets this version of a window.
   void note_version(const WindowVersion& window_version);
   // Windows that end by this are about to be read for it.
@@ -120,6 +122,7 @@ class ChangeFollower {
   Timestamp read_through_ = kBeginningOfTime;
   // These were found empty by a read whose restatement removes nothing there, and so got no message.
   EndSet passed_over_;
+  Signal hurried_{context_.runtime};
   GuardedScope tasks_{context_.runtime, [this](const Error& error) { outbox_.fail(error); }};
 };
 

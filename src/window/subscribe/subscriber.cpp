@@ -88,6 +88,10 @@ Task<> Subscriber::catch_up_or_end(PurgeSubscribers request, std::shared_ptr<voi
     if (!stale && std::ranges::all_of(std::views::values(views_), has_followed)) stale = outbox_.added();
     if (stale && outbox_.delivered() >= *stale) co_return;
     const Instant now = runtime_.now();
+    // Two restatements in a row may each wait for half of the patience.
+    for (ViewSubscription& view : std::views::values(views_)) {
+      if (now - asked_at > PurgeSubscribers::kPatience / 2 && !has_followed(view)) view.hurry_changes();
+    }
     read_at = outbox_.is_reading() ? now : std::max(read_at, outbox_.taken_at());
     if (now - read_at < kStallPatience && now - asked_at < PurgeSubscribers::kPatience) continue;
     ++runtime_.metrics()["window_subscribers_evicted_total"];

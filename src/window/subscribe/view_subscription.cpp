@@ -274,6 +274,10 @@ bool ViewSubscription::has_followed(uint32_t restated) const {
   return changes_ && changes_->followed() >= restated && !first_behind_erasure();
 }
 
+void ViewSubscription::hurry_changes() {
+  if (changes_) changes_->hurry();
+}
+
 Task<> ViewSubscription::mend() {
   const partition::ClockState marks = (co_await latest_clock_reading(context_, view_->table())).marks;
   if (last_loss(marks.restatements.done, marks) <= sender_.cursor().restated) throw clock_is_behind();

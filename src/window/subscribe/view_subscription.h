@@ -26,6 +26,8 @@ class ViewSubscription {
   partition::TableId table() const { return view_->table(); }
   // Whether all that it sends from now on has that restatement.
   bool has_followed(uint32_t restated) const;
+  // For one that is taking too long to get there.
+  void hurry_changes();
   std::string cursor_suffix() const { return Cursor::suffix_for(began_after_, chose_beginning_); }
 
  private:
