@@ -57,3 +57,10 @@ A check of backups was wrong by itself: the 60 s after the healing included the 
 Two are new. Of the first 18 steady seeds, 3 catch `name-no-cut` by the counter of disputes, and 4 catch `scan-for-each-change` by the bound on scans.
 
 Six others were run against the checks that [had changed](checks-changed-with-five-kinds.md), before the seeds here were added, and each was caught: `pass-a-write-in-silence` by seed 36, `tell-no-retired-change` by 43, `delete-before-changes-are-sent` by 58, and `note-no-change`, `keep-panes-after-a-restatement` and `resume-at-the-newest-final` by seed 0.
+
+## Cost, and what still fails
+
+Seeds 0 to 3,599 took 10,538 s of processor time on `07c62cab`, on a busy machine, against about 11,000 before. Seeds found sim-53 to sim-58 as the code changed. Two failures are open, and neither is a wrong answer:
+
+- Steady seed 60683 on `f41d7587`: a `SELECT` was computed from the table because its shards differed. A node lagged, and the query had given up on a named cut. It was one of about 600 steady seeds, and the check still forbids it.
+- Mild seed 40696 on the same commit: a subscriber that had not read for 15 s took over 5 s to catch up with a set that is divided by value, under constant erasures and moves. The cause was not traced.
