@@ -27,6 +27,7 @@ Entries use the names that the code had when they were written.
 - [Checking slices and deltas from outside](checking-the-new-panes.md)
 - [A second reading of the checks that changed before 0.6.0](checks-changed-before-0.6.0.md)
 - [A second reading of the checks that changed with the fixes of five kinds](checks-changed-with-five-kinds.md)
+- [A second reading of the checks that changed with named cuts](checks-changed-with-named-cuts.md)
 - [A second reading of the checks that changed with pages, widths and PREVIOUS](checks-changed-with-pages-and-widths.md)
 - [Checks that 0.6's breaks loosened more than they had to](checks-that-could-be-stricter.md)
 - [Windows that are closed on the right](closed-windows.md)
