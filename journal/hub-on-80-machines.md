@@ -143,3 +143,28 @@ From 400 s on, subscribers' restated windows were computed from the table, with 
 ### The next question
 
 Does that recomputing begin because a set's history has reached its fixed sixteenth of the views' memory, 96 MiB, though the largest node used 2.6 GB of 6.4? And is it what makes finals late in the end? The same run with that limit lifted answers both.
+
+## A wrong guess: the same run with that limit lifted
+
+This was commit bdc59e0e with [one patch](patches/history-takes-free-memory.patch), the same seed, and other machines. The 209 windows that were checked were right.
+
+**The recomputing began at the same moment,** between 400 and 440 s, and was as large. So that limit is not its cause, and the patch was left out.
+
+**All 28,920 finals came within 3.0 s** this time, typically in 0.79 s. Few leaders moved after the first three minutes. So the recomputing alone makes no final late: the miss above also needed leaders that moved while the machines were busy.
+
+| | 0b272e56 | with the patch | aim |
+|---|--:|--:|--:|
+| The latest final | 6.6 s | 3.0 s | 5 s |
+| Changed rows at their subscribers, at worst | 37 s | 14 s | 60 s |
+| Changed windows sent whole, at worst | 61 s | 52 s | 60 s |
+| Gaps between a view's revisions, p99 and worst | 19 s, 153 s | 17 s, 480 s | 30 s |
+| Records scanned for each one saved | 28 | 23 | 3 |
+| Records per CPU-second | 50k | 44k | 150k |
+
+## What stands in the way
+
+- **Recomputed history.** Until 400 s, records were scanned about 1.3 times and changes about 50 times each, which together is near the aim of 3. What then drops the mergers' old panes is not known, and no counter shows it. Both runs had one seed, so it may be one backdated move of a feeder, after which `PullPlanner::absorb_changes` drops all history up to the stale stretch. Nothing reads it back.
+- **Moves of leaders.** A new leader lacks its predecessor's pinned cuts. Each of the three runs had 600 to 1,100 finals that shards had made at different cuts, all while dozens of leaders moved.
+- **Changes are still scanned 40 to 60 times,** and not once. Sharing a restatement's scan worked on three simulated shards, but gained at most a third on 32.
+- **Event loops take 11 to 14 cores,** where 150k allows 10 in all. A leader answers about 30 pulls a second, and as many after the load has ended. In a profile of 20 s, the loop was 57 to 76% of three nodes' time, and a quarter of it was system calls. No one function stood out. [The counts](what-wakes-a-loop.md) are by kind.
+- **The worst gap between revisions may be no fault.** The benchmark counts the time between two messages of a view, and a view whose rows stay empty sends none. On one host, runs of 65 s had gaps of up to 64 s. It needs a measure that leaves those out.
