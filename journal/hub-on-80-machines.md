@@ -86,7 +86,7 @@ Each change was scanned 58 times, about twice for each shard. After the zone's l
 
 This commit also scans a restatement's changes once for all shards, and has relays from 21 leaders on. An hour closed in the run, and the 209 windows that were checked were right.
 
-**It missed the 5 s at its last edge.** Finals typically took 0.8 s, and up to 3.7 s for nine and a half minutes. The last edge's took up to 6.6 s.
+**It missed the 5 s at its last edge.** Finals typically took 0.8 s, and up to 3.8 s for nine and a half minutes. The last edge's took up to 6.6 s.
 
 | seconds of the load | 40 to 200 | 200 to 400 | 400 to 600 |
 |---|--:|--:|--:|
@@ -163,7 +163,7 @@ This was commit bdc59e0e with [one patch](patches/history-takes-free-memory.patc
 
 ## What stands in the way
 
-- **Recomputed history.** Until 400 s, records were scanned about 1.3 times and changes about 50 times each, which together is near the aim of 3. What then drops the mergers' old panes is not known, and no counter shows it. Both runs had one seed, so it may be one backdated move of a feeder, after which `PullPlanner::absorb_changes` drops all history up to the stale stretch. Nothing reads it back.
+- **Recomputed history.** Until 400 s, records were scanned about 1.6 times and changes about 50 times each, which together is near the aim of 3. What then drops the mergers' old panes is not known, and no counter shows it. Both runs had one seed, so it may be one backdated move of a feeder, after which `PullPlanner::absorb_changes` drops all history up to the stale stretch. Nothing reads it back.
 - **Moves of leaders.** A new leader lacks its predecessor's pinned cuts. Each of the three runs had 600 to 1,100 finals that shards had made at different cuts, all while dozens of leaders moved.
 - **Changes are still scanned 40 to 60 times,** and not once. Sharing a restatement's scan worked on three simulated shards, but gained at most a third on 32.
 - **Event loops take 11 to 14 cores,** where 150k allows 10 in all. A leader answers about 30 pulls a second, and as many after the load has ended. In a profile of 20 s, the loop was 57 to 76% of three nodes' time, and a quarter of it was system calls. No one function stood out. [The counts](what-wakes-a-loop.md) are by kind.
