@@ -37,6 +37,7 @@ Entries use the names that the code had when they were written.
 - [0.5.1 against 0.5.0, with all its fixes](cost-of-0-5-1.md)
 - [A change should cost what it changes](cost-of-changes.md)
 - [What steady late records cost subscribers of whole windows](cost-of-late-records.md)
+- [What named cuts and the other fixes of late finals cost](cost-of-named-cuts.md)
 - [What ending the wrong answers cost `hub`](cost-of-the-fixes-of-0.6.md)
 - [What the fixes of the catalog, holds, erasure, equivalents and receivers cost](cost-of-the-fixes-of-five-kinds.md)
 - [What the simulation's seeds cost](cost-of-the-simulation.md)
